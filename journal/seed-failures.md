@@ -27,10 +27,10 @@ seeds erased those caches. With the caches kept at that one shutdown, all eight 
 
 The check is unchanged, because it finds shutdowns that rely on images. So about one in 2,000 seeds of that range fails.
 
-No fix was built. The first case needs a leaving pool node to hear from the other replica, or to rejoin. The second needs a wait for slices without a home.
+[A later fix](shutdown-after-a-crash.md) covers both. At first none was built. The first case needs a leaving pool node to hear from the other replica, or to rejoin. The second needs a wait for slices without a home.
 But controllers that exit after storing their markers leave such slices too, so a simple wait would hold the other nodes until their timeout.
 
-Tests: `UndetectedCrashShutdown.DestagesAfterTheCrashOfAReplica` and `DestagesAfterTheCrashOfAHome` are expected to fail. The two
+Tests: `UndetectedCrashShutdown.DestagesAfterTheCrashOfAReplica` and `DestagesAfterTheCrashOfAHome` were expected to fail. The two
 `ImagesKeepTheData` tests run the same scripts with the caches that would be saved.
 
 ## The timeouts

@@ -244,7 +244,7 @@ class ControlLoop::Implementation final : private MessageHandler {
   DiskWatchdog disk_watchdog_{context_, collector_, maintainer_, recorder_};
   SlowNodeMonitor slow_monitor_{context_};
   ShutdownDestage destage_{context_};
-  NodeShutdown shutdown_{context_, maintainer_, destage_};
+  NodeShutdown shutdown_{context_, maintainer_, monitor_, destage_};
   AdminService admin_service_{context_, maintainer_, collector_};
   BarrierRelay barrier_relay_{context_};
   PeerReads peer_reads_{context_};

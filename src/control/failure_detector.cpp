@@ -175,6 +175,11 @@ void FailureDetector::record_congestion(NodeId node) {
       std::min(now_, peer.progress_time + kCongestionPeriod * options_.failure_timeout);
 }
 
+bool FailureDetector::probe_liveness(NodeId node, Timestamp time) {
+  const Peer* peer = monitor_node(node);
+  return peer != nullptr && peer->has_replied && !peer->is_refused && peer->progress_time > time;
+}
+
 HeartbeatReply FailureDetector::observe_suspects(std::span<const NodeId> suspects) {
   HeartbeatReply reply;
   // A sender that suspects most nodes was probably cut off itself.

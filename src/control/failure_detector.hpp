@@ -44,6 +44,8 @@ class FailureDetector {
   void record_late_link(NodeId node) { history_.record_late_link(node, now_); }
   // At this tick, heartbeats to `node` or their replies may be queued behind requests.
   void record_congestion(NodeId node);
+  // Monitors `node` for a while, and returns whether it has answered a heartbeat since `time`.
+  bool probe_liveness(NodeId node, Timestamp time);
   // Monitors `suspects` for a while, and returns what is known of them.
   HeartbeatReply observe_suspects(std::span<const NodeId> suspects);
 

@@ -26,7 +26,10 @@ bool NodeShutdown::advance_shutdown() {
   if (is_handover_abandoned_) return destage_.advance_destage();
   bool has_another_begun = false;
   if (std::exchange(planned_version_, map->version) != map->version) {
-    step_ = plan_shutdown_step(*map, *node);
+    const ShutdownStep previous = std::exchange(step_, plan_shutdown_step(*map, *node));
+    if (previous.action != step_.action) step_time_ = context_.get_running_time();
+    partners_.clear();
+    if (step_.action == ShutdownAction::kEvict) partners_ = list_partner_nodes(*map, *node);
     // A proposal that loses to other nodes' versions does not mean that etcd is unavailable.
     if (is_proposing_ && context_.proposer.get_database_error().empty()) {
       progress_time_ = context_.get_running_time();
@@ -40,18 +43,19 @@ bool NodeShutdown::advance_shutdown() {
       context_.proposer.defer_batches(context_.options.shutdown.min_eviction_delay);
     }
   }
-  record_progress(step_, has_another_begun);
+  const ShutdownStep step = await_partners();
+  record_progress(step, has_another_begun);
   const Timestamp now = context_.get_running_time();
   const ShutdownOptions& options = context_.options.shutdown;
-  if ((step_.needs_destage || step_.action == ShutdownAction::kEvict) &&
+  if ((step.needs_destage || step.action == ShutdownAction::kEvict) &&
       now - std::max(*start_time_, commit_time_) < options.min_eviction_delay) {
     return false;
   }
-  if (step_.needs_destage && !destage_.advance_destage()) {
+  if (step.needs_destage && !destage_.advance_destage()) {
     progress_time_ = now;  // The destage has its own timeout.
     return false;
   }
-  if (step_.action == ShutdownAction::kExit && !is_proposing_) {
+  if (step.action == ShutdownAction::kExit && !is_proposing_) {
     // The other nodes get the announcement of the last step before the connections close.
     return now - commit_time_ >= context_.options.heartbeat_interval;
   }
@@ -60,23 +64,33 @@ bool NodeShutdown::advance_shutdown() {
     const std::string& database_error = context_.proposer.get_database_error();
     spdlog::warn(
         "shutting down without a handover: {}",
-        database_error.empty() && step_.action == ShutdownAction::kWait
-            ? fmt::format("waited for {} {}", step_.awaited_count, step_.awaited_description)
+        database_error.empty() && step.action == ShutdownAction::kWait
+            ? fmt::format("waited for {} {}", step.awaited_count, step.awaited_description)
             : fmt::format("etcd is unavailable ({})",
                           database_error.empty() ? "no reply to a map change" : database_error));
     is_handover_abandoned_ = true;
     return false;
   }
-  if (step_.action == ShutdownAction::kWait) {
+  if (step.action == ShutdownAction::kWait) {
     if (now >= next_log_time_) {
       next_log_time_ = now + std::chrono::seconds(1);
-      spdlog::info("shutting down: waiting for {} {}", step_.awaited_count,
-                   step_.awaited_description);
+      spdlog::info("shutting down: waiting for {} {}", step.awaited_count,
+                   step.awaited_description);
     }
   } else if (!is_proposing_) {
-    propose_step(node->id, step_.action);
+    propose_step(node->id, step.action);
   }
   return false;
+}
+
+// The map lists a crashed partner as up until that is detected. Nothing could destage their common
+// data if this node had left by then.
+ShutdownStep NodeShutdown::await_partners() {
+  if (!is_rule_enabled("control.shutdown_awaits_partners")) return step_;
+  const size_t silent_count = std::ranges::count_if(
+      partners_, [this](NodeId id) { return !monitor_.probe_liveness(id, step_time_); });
+  if (silent_count == 0) return step_;
+  return {ShutdownAction::kWait, "partner nodes to answer or be evicted", silent_count};
 }
 
 void NodeShutdown::record_progress(const ShutdownStep& step, bool has_another_begun) {

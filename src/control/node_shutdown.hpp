@@ -6,6 +6,7 @@
 
 #include "control/control_context.hpp"
 #include "control/map_maintainer.hpp"
+#include "control/peer_monitor.hpp"
 #include "control/shutdown_destage.hpp"
 #include "map/shutdown_transitions.hpp"
 
@@ -13,8 +14,9 @@ namespace symblock {
 
 class NodeShutdown {
  public:
-  NodeShutdown(ControlContext& context, MapMaintainer& maintainer, ShutdownDestage& destage)
-      : context_(context), maintainer_(maintainer), destage_(destage) {}
+  NodeShutdown(ControlContext& context, MapMaintainer& maintainer, PeerMonitor& monitor,
+               ShutdownDestage& destage)
+      : context_(context), maintainer_(maintainer), monitor_(monitor), destage_(destage) {}
 
   // `callback` runs once, from a tick, when the process may exit.
   void start(std::function<void()> callback);
@@ -28,6 +30,8 @@ class NodeShutdown {
  private:
   // Returns true once the process may exit.
   bool advance_shutdown();
+  // Returns step_, or a wait if it is an eviction and one of its partners may have crashed.
+  ShutdownStep await_partners();
   void record_progress(const ShutdownStep& step, bool has_another_begun);
   [[nodiscard]] bool has_timed_out() const;
   void propose_step(NodeId id, ShutdownAction action);
@@ -35,6 +39,7 @@ class NodeShutdown {
 
   ControlContext& context_;
   MapMaintainer& maintainer_;
+  PeerMonitor& monitor_;
   ShutdownDestage& destage_;
   std::function<void()> callback_;
   std::optional<Timestamp> start_time_;
@@ -43,6 +48,8 @@ class NodeShutdown {
   Timestamp next_log_time_{};
   MapVersion planned_version_ = 0;
   ShutdownStep step_;
+  Timestamp step_time_{};         // Since when the steps have had step_.action.
+  std::vector<NodeId> partners_;  // If step_ is an eviction.
   ShutdownStep lowest_step_;      // The lowest awaited_count so far of the current wait.
   ptrdiff_t stopping_count_ = 0;  // Of all nodes that are shutting down.
   uint64_t destaged_bytes_ = 0;

@@ -23,6 +23,7 @@ class PeerMonitor {
   // The outgoing channel to `node` has closed.
   void handle_close(NodeId node, bool was_established, int error);
   void report_unresponsive(NodeId node) { detector_.record_shard_report(node); }
+  bool probe_liveness(NodeId node, Timestamp time) { return detector_.probe_liveness(node, time); }
   void report_wait(NodeId node, Duration duration);
   void record_latencies(const LinkLatencies& latencies);
 

@@ -119,6 +119,23 @@ ShutdownStep plan_shutdown_step(const ClusterMap& map, const Node& node) {
   return node.role == NodeRole::kPool ? plan_pool_step(map, node) : plan_controller_step(map, node);
 }
 
+std::vector<NodeId> list_partner_nodes(const ClusterMap& map, const Node& node) {
+  std::set<NodeId> ids;
+  for (const Slice& slice : map.get_slices()) {
+    if (!slice.home || !slice.mirror || !has_copy_on_node(slice, node.id)) continue;
+    ids.insert({slice.home->shard.node, slice.mirror->shard.node});
+  }
+  for (const auto& base : map.base_slices) {
+    const auto is_own = [&](const PoolReplica& replica) { return replica.shard.node == node.id; };
+    if (std::ranges::none_of(base->pool_replicas, is_own)) continue;
+    for (const PoolReplica& replica : base->pool_replicas) {
+      if (is_active(replica)) ids.insert(replica.shard.node);
+    }
+  }
+  ids.erase(node.id);
+  return {ids.begin(), ids.end()};
+}
+
 Result<void> apply_shutdown_step(MapEditor& editor, NodeId id, ShutdownAction action) {
   const Node* node = editor.get_map().find_node(id);
   if (node == nullptr || plan_shutdown_step(editor.get_map(), *node).action != action) {

@@ -29,6 +29,8 @@ struct ShutdownStep {
 
 // Returns the next step of a node that is to exit.
 ShutdownStep plan_shutdown_step(const ClusterMap& map, const Node& node);
+// Returns the other nodes that are up and serve a slice or a base slice together with `node`.
+std::vector<NodeId> list_partner_nodes(const ClusterMap& map, const Node& node);
 // Makes the map change of `action`. Fails with ESTALE unless that is the node's next step.
 Result<void> apply_shutdown_step(MapEditor& editor, NodeId id, ShutdownAction action);
 

@@ -29,8 +29,6 @@ void FaultInjector::run_shutdowns(int shutdown_count) {
 void FaultInjector::shut_down_and_cut_power(double signal_probability) {
   workload_.submit_burst();
   auto& nodes = cluster_.get_nodes();
-  const auto crashed_controller = std::ranges::find_if(
-      nodes, [](const SimulatedNode& node) { return node.is_controller() && !node.is_running(); });
   // The signal is repeated, because a simulated node ignores it until it has opened its disks.
   cluster_.poll_until("every node exits", [&] {
     for (SimulatedNode& node : nodes) {
@@ -38,22 +36,8 @@ void FaultInjector::shut_down_and_cut_power(double signal_probability) {
     }
     return std::ranges::none_of(nodes, &SimulatedNode::is_running);
   });
-  // If the others leave the map before they detect the crash, nothing takes over its slices. Their
-  // holders then save cache images, which the simulator models by keeping their caches.
-  const MapPointer map = cluster_.get_map();
-  const Node* crashed_entry =
-      crashed_controller == nodes.end() ? nullptr : map->find_node(crashed_controller->get_name());
-  const bool is_crash_undetected = crashed_entry != nullptr && crashed_entry->is_up;
-  for (SimulatedNode& node : nodes) {
-    const auto is_shared_with_crashed_controller = [&](const Slice& slice) {
-      return slice.may_be_dirty && has_copy_on_node(slice, crashed_entry->id) &&
-             has_copy_on_node(slice, map->find_node(node.get_name())->id);
-    };
-    if (!is_crash_undetected || !node.needs_cache_image() ||
-        std::ranges::none_of(map->get_slices(), is_shared_with_crashed_controller)) {
-      node.cut_power();
-    }
-  }
+  // No cache image is saved, because these shutdowns must destage.
+  for (SimulatedNode& node : nodes) node.cut_power();
 }
 
 // A crashed node may still be down. Any other fault has just ended, but not the recovery from it.

@@ -1,10 +1,9 @@
-// Shutdowns that begin before a crash is detected, and leave dirty data only in cache images.
+// Shutdowns that begin before a crash is detected.
 #include <gtest/gtest.h>
 
 #include <algorithm>
 #include <functional>
 
-#include "simulation/scenarios/expected_failure.hpp"
 #include "simulation/scenarios/scenario.hpp"
 
 namespace symblock::simulation {
@@ -63,17 +62,15 @@ TEST(UndetectedCrashShutdown, ImagesKeepTheDataOfACrashedHome) {
                make_undetected_crash_options());
 }
 
-// Expected to fail: no replica is in sync once the crash is detected.
 TEST(UndetectedCrashShutdown, DestagesAfterTheCrashOfAReplica) {
-  expect_known_failure("did not destage",
-                       std::bind_front(shut_down_after_crash, crash_replica, false),
-                       make_scenario_options());
+  run_scenario("control.shutdown_awaits_partners",
+               std::bind_front(shut_down_after_crash, crash_replica, false));
 }
 
-// Expected to fail: the nodes exit before the evicted mirror becomes a recovering home.
 TEST(UndetectedCrashShutdown, DestagesAfterTheCrashOfAHome) {
-  expect_known_failure("did not destage", std::bind_front(shut_down_after_crash, crash_home, false),
-                       make_undetected_crash_options());
+  run_scenario("control.shutdown_awaits_partners",
+               std::bind_front(shut_down_after_crash, crash_home, false),
+               make_undetected_crash_options());
 }
 
 }  // namespace

@@ -62,3 +62,11 @@ A write that failed with `ENOSPC` left no record, so a script could deliver its 
 later write. A record at the failure itself would turn a lost error reply into a success without data, and an error
 that only the home remembers would not survive a swap. Neither was built. The host asks for the record instead, once
 it has the error, and only if it has sent more than one attempt. If that record needs the pool, the error waits for it.
+
+Trims are not cancelled. They reserve no space, so only the flush after a trim's commit can fail with `ENOSPC`, and its record then exists.
+A script that tried to get the error earlier, with a trim across slices beside a full file system, showed that the trim waits instead.
+
+## Loads
+
+A load from the pool needs space for all records of its slice, and is repeated until it has that. With caches that were made smaller after a stop, the slices
+stayed offline until the sessions were closed. Copies have the same cause. `CacheMetadata.SlicesLoadAlthoughTheirCompletionRecordsExceedTheCaches` is expected to fail.

@@ -151,6 +151,31 @@ TEST(CacheMetadata, CopiedCompletionRecordsLeaveSpaceForWrites) {
   expect_known_failure("cells in at most 55%", std::bind_front(script, true), options);
 }
 
+// Expected to fail: a load from the pool needs space for all completion records of its slice.
+TEST(CacheMetadata, SlicesLoadAlthoughTheirCompletionRecordsExceedTheCaches) {
+  const auto script = [](bool closes_sessions, Scenario& scenario) {
+    fill_cache_with_completion_records(scenario);
+    AdminRequest close_request{.operation = AdminOperation::kCloseSessions};
+    for (SimulatedHost& host : scenario.get_hosts()) {
+      close_request.ids.push_back(host.get_session_id());
+      host.kill();
+    }
+    for (SimulatedNode& node : scenario.get_nodes()) node.start();
+    scenario.wait_for_redundancy();
+    scenario.run_admin_request({.operation = AdminOperation::kStopCluster});
+    scenario.get_environment().options.shard_cache_size /= 8;
+    for (SimulatedNode& node : scenario.get_nodes()) node.cut_power();
+    for (SimulatedNode& node : scenario.get_nodes()) node.start();
+    scenario.run_for(20 * kFailureTimeout);
+    if (closes_sessions) scenario.run_admin_request(close_request);
+    scenario.wait_for_redundancy();
+  };
+  ClusterOptions options = make_scenario_options();
+  options.shard_cache_size *= 2;
+  EXPECT_EQ(run_script(std::bind_front(script, true), options, 1), "");
+  expect_known_failure("timeout", std::bind_front(script, false), options);
+}
+
 TEST(CacheMetadata, HomesAndReplicasAssembleRepliesOfManyPages) {
   const auto script = [](Scenario& scenario) {
     scenario.use_new_volume(WritePolicy::kWriteThrough);

@@ -19,3 +19,16 @@ Format 3 covers it.
 
 Tests: `MapLineageTest`, `test_a_returning_node_does_not_fork_a_rolled_back_etcd`, and
 `MapStoreTest.RefusesEveryDamagedOrTruncatedUpdate`.
+
+## Controllers with only their caches
+
+A test had once seen a fork after etcd's total loss. With real processes, two controllers with erased data directories and intact caches started before
+the pool nodes. They joined version 1 as new nodes, and dropped their dirty data. `reseed` refused the fork, and after the fork was discarded the volume returned `EIO`.
+
+The cache's header has the version of its last admission, so a controller now waits while the map is older than that, and saves its image if it is stopped meanwhile.
+Exiting instead would need a restart after the reseed.
+
+A node with no storage at all still starts a history, since nothing tells that from a first start. If that history passes a cache's
+admission version, its controller joins too. A random ID of the history in each cache would prevent that, but version 1 is the same for every proposer. It was not built.
+
+Test: `test_controllers_with_only_their_caches_do_not_fork_an_empty_etcd`.

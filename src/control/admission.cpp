@@ -184,6 +184,7 @@ Result<void> Admission::request_first_admission(const ClusterMap& map) {
   // If etcd was rolled back while this node was down, the admission would fork the history.
   if (!has_fetched_peer_maps_ && !probe_.poll_peer_maps()) return {};
   has_fetched_peer_maps_ = true;
+  if (is_map_older_than_cache(map)) return {};
   const Node* entry = map.find_node(context_.node.name);
   if (entry == nullptr && !context_.options.new_node_refusal.empty()) {
     return make_error(EINVAL, "{}", context_.options.new_node_refusal);
@@ -204,6 +205,21 @@ Result<void> Admission::request_first_admission(const ClusterMap& map) {
   }
   propose_admission();
   return {};
+}
+
+// Without a saved map, only the cache shows that etcd has lost versions. An admission would fork
+// the history, and drop the dirty data of slices that `map` does not assign to this controller.
+bool Admission::is_map_older_than_cache(const ClusterMap& map) {
+  if (!context_.storage.update_cache_header) return false;
+  const MapVersion start_version = context_.storage.update_cache_header(0).start_version;
+  if (start_version <= map.version) return false;
+  if (!std::exchange(has_logged_old_map_, true)) {
+    spdlog::error(
+        "map version {} is older than the cache of {}, which was admitted at version {}: restore "
+        "or reseed etcd. To discard its dirty data instead, delete its cache_path and cache image",
+        map.version, context_.node.name, start_version);
+  }
+  return true;
 }
 
 Result<bool> Admission::probe_predecessor(const ClusterMap& map, const Node& entry) {

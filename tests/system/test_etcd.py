@@ -7,12 +7,14 @@ import re
 import shutil
 import struct
 import zlib
+from pathlib import Path
 
 import pytest
 
 from harness import wait_until
 from harness.etcd import post_etcd_request, wait_for_etcd_member
-from volume_data import MIB, assert_contents, create_filled_volume, open_disk
+from volume_data import (LONG_DESTAGE_AGE, MIB, assert_contents, create_filled_volume, open_disk,
+                         overwrite_volume)
 
 
 def post_request(cluster, member_name, method, request):
@@ -237,6 +239,30 @@ def test_a_returning_node_does_not_fork_a_rolled_back_etcd(cluster, tmp_path, ha
     cluster.run_command("etcd", "reseed", "--dir", cluster.directory)
     cluster.wait_for_state("controller-3", "up")
     assert_contents(cluster, "later", data)
+
+
+def test_controllers_with_only_their_caches_do_not_fork_an_empty_etcd(start_cluster):
+    cluster = start_cluster(controllers=2, destage_age=LONG_DESTAGE_AGE)
+    create_filled_volume(cluster, "disk")
+    cluster.stop()
+    cluster.start()
+    data = overwrite_volume(cluster, "disk")
+    cluster.kill_nodes(*cluster.get_node_names())
+    cluster.erase_storage("etcd-1")
+    cluster.start_node("etcd-1")
+    for node in cluster.get_nodes("controller"):
+        shutil.rmtree(cluster.directory / node.name)
+        log_path = Path(node.log_path)
+        log_path.unlink()
+        cluster.start_node(node.name)
+        wait_until(lambda: re.search("older than the cache|is admitted", log_path.read_text()),
+                   "a decision")
+        assert "is admitted" not in log_path.read_text()
+    for name in cluster.get_node_names("pool"):
+        cluster.start_node(name)
+    cluster.run_command("etcd", "reseed", "--dir", cluster.directory)
+    cluster.start()
+    assert_contents(cluster, "disk", data)
 
 
 def test_reseeding_leaves_a_current_etcd_unchanged(cluster):

@@ -7,6 +7,7 @@
 #include <cerrno>
 #include <cstdio>
 #include <optional>
+#include <tuple>
 
 #include "base/file_descriptor.hpp"
 #include "base/resource_shortage.hpp"
@@ -71,6 +72,37 @@ Result<void> write_durably(const FileDescriptor& file, const std::filesystem::pa
   return {};
 }
 
+struct ReserveFile {
+  std::filesystem::path path;
+  size_t size = 0;
+};
+
+Result<ReserveFile> find_unused_reserve(const std::filesystem::path& path) {
+  ::unlink(get_hidden_path(path, "tmp").c_str());
+  for (const std::filesystem::path& reserve_path : list_reserve_paths(path)) {
+    if (const auto status = get_unused_status(reserve_path)) {
+      return ReserveFile{reserve_path, static_cast<size_t>(status->st_size)};
+    }
+  }
+  return make_error(ENOSPC, "cannot replace {}: both reserve files have other hard links",
+                    path.string());
+}
+
+Result<void> replace_file_by_link(const std::filesystem::path& path,
+                                  const std::filesystem::path& reserve_path,
+                                  std::span<const ByteSpan> parts) {
+  auto written = open_reserve_file(reserve_path).and_then([&](const FileDescriptor& file) {
+    return write_durably(file, reserve_path, parts);
+  });
+  if (!written) return written;
+  const std::filesystem::path temporary_path = get_hidden_path(path, "tmp");
+  if (::link(reserve_path.c_str(), temporary_path.c_str()) != 0 ||
+      ::rename(temporary_path.c_str(), path.c_str()) != 0) {
+    return make_file_error("replace", path);
+  }
+  return sync_directory(get_parent_directory(path));
+}
+
 }  // namespace
 
 tl::unexpected<Error> make_file_error(std::string_view operation,
@@ -122,31 +154,27 @@ Result<void> allocate_reserve_files(const std::filesystem::path& path, size_t si
     const auto file = open_reserve_file(reserve_path);
     if (!file) return tl::unexpected(file.error());
     errno = ::posix_fallocate(file->get(), 0, static_cast<off_t>(size));
-    if (errno != 0 || ::fsync(file->get()) != 0) return make_file_error("allocate", reserve_path);
+    if (errno == 0 && ::fsync(file->get()) == 0) continue;
+    auto error = make_file_error("allocate", reserve_path);
+    // A partial allocation would leave the file system full.
+    std::ignore = ::ftruncate(file->get(), status->st_size);
+    return error;
   }
   return {};
 }
 
 Result<void> replace_file_from_reserve(const std::filesystem::path& path,
                                        const std::function<ByteVector(size_t)>& make_contents) {
-  const std::filesystem::path temporary_path = get_hidden_path(path, "tmp");
-  ::unlink(temporary_path.c_str());
-  for (const std::filesystem::path& reserve_path : list_reserve_paths(path)) {
-    const auto status = get_unused_status(reserve_path);
-    if (!status) continue;
-    const ByteVector contents = make_contents(static_cast<size_t>(status->st_size));
-    auto written = open_reserve_file(reserve_path).and_then([&](const FileDescriptor& file) {
-      return write_durably(file, reserve_path, std::array{ByteSpan(contents)});
-    });
-    if (!written) return written;
-    if (::link(reserve_path.c_str(), temporary_path.c_str()) != 0 ||
-        ::rename(temporary_path.c_str(), path.c_str()) != 0) {
-      return make_file_error("replace", path);
-    }
-    return sync_directory(get_parent_directory(path));
-  }
-  return make_error(ENOSPC, "cannot replace {}: both reserve files have other hard links",
-                    path.string());
+  return find_unused_reserve(path).and_then([&](const ReserveFile& reserve) {
+    const ByteVector contents = make_contents(reserve.size);
+    return replace_file_by_link(path, reserve.path, std::array{ByteSpan(contents)});
+  });
+}
+
+Result<void> replace_file_from_reserve(const std::filesystem::path& path,
+                                       std::span<const ByteSpan> parts) {
+  return find_unused_reserve(path).and_then(
+      [&](const ReserveFile& reserve) { return replace_file_by_link(path, reserve.path, parts); });
 }
 
 Result<void> create_private_directory(const std::filesystem::path& path) {

@@ -31,6 +31,9 @@ Result<void> allocate_reserve_files(const std::filesystem::path& path, size_t si
 // file. `make_contents` gets that file's size, and returns at least as many bytes.
 Result<void> replace_file_from_reserve(const std::filesystem::path& path,
                                        const std::function<ByteVector(size_t)>& make_contents);
+// The same, with the concatenation of `parts`, which the rest of the reserve file follows.
+Result<void> replace_file_from_reserve(const std::filesystem::path& path,
+                                       std::span<const ByteSpan> parts);
 
 // Creates the directory, private to its owner, and its parents, unless it exists.
 Result<void> create_private_directory(const std::filesystem::path& path);

@@ -199,6 +199,9 @@ Result<ClusterConfig> load_cluster_config_without_key(const std::filesystem::pat
     read_entries(reader, "agent", config.agents, read_agent);
     reader.read_path("key_file", config.key_path);
     reader.read_boolean("trust_loopback_nbd", config.trusts_loopback_nbd);
+    if (reader.has_key("preallocate_cache_images")) {
+      reader.read_boolean("preallocate_cache_images", config.preallocates_cache_images.emplace());
+    }
     reader.read_tables("nbd_client", [&](TableReader& table) { read_nbd_client(table, config); });
   });
   if (!parsed) return tl::unexpected(parsed.error());
@@ -237,6 +240,9 @@ Result<void> save_cluster_config(const ClusterConfig& config, const std::filesys
   insert_entries(table, "agent", config.agents);
   table.insert("key_file", config.key_path.string());
   if (config.trusts_loopback_nbd) table.insert("trust_loopback_nbd", true);
+  if (config.preallocates_cache_images) {
+    table.insert("preallocate_cache_images", *config.preallocates_cache_images);
+  }
   toml::array nbd_clients;
   for (const auto& [address, host_name] : config.nbd_hosts) {
     nbd_clients.push_back(toml::table{{"address", address}, {"host", host_name}});

@@ -90,6 +90,8 @@ struct ClusterConfig {
   std::map<std::string, std::string> nbd_hosts;
   // Whether NBD clients at loopback addresses that nbd_hosts omits reach every volume.
   bool trusts_loopback_nbd = false;
+  // By default, a controller does so unless its address is a loopback one, as in a local cluster.
+  std::optional<bool> preallocates_cache_images;
 
   friend bool operator==(const ClusterConfig&, const ClusterConfig&) = default;
 };

@@ -70,6 +70,12 @@ std::vector<ImageRange> list_used_ranges(MutableByteSpan memory, uint32_t shard_
   return ranges;
 }
 
+bool is_image_preallocated(const ClusterConfig& config, const ControllerConfig& controller) {
+  const std::string& address = controller.control_endpoint.host;
+  return config.preallocates_cache_images.value_or(!address.starts_with("127.") &&
+                                                   address != "::1");
+}
+
 bool is_formatted(ByteSpan memory) { return load_value<uint64_t>(memory.data()) != 0; }
 
 bool read_bytes(std::istream& input, MutableByteSpan output) {
@@ -169,9 +175,25 @@ bool may_need_cache(const ClusterMap* map, std::string_view node_name, uint64_t 
          });
 }
 
-Result<void> save_cache_image(const fs::path& data_directory, MutableByteSpan memory,
-                              uint32_t shard_count) {
-  const std::vector<ImageRange> ranges = list_used_ranges(memory, shard_count);
+// The previous image stays until the next one is complete, or its slices have other copies.
+Result<void> preallocate_cache_images(const ClusterConfig& config,
+                                      const ControllerConfig& controller) {
+  if (!is_image_preallocated(config, controller)) return {};
+  const uint64_t size = sizeof(ImageHeader) + controller.cache_size +
+                        controller.cache_size / kBlockSize * sizeof(ImageRange);
+  const Result<void> allocated =
+      allocate_reserve_files(get_cache_image_path(controller.data_directory), size);
+  if (allocated) return {};
+  return make_error(
+      allocated.error().code,
+      "data_dir {} needs {} for two cache images, which keep the dirty data if a shutdown "
+      "cannot destage it; free that space, or move data_dir: {}",
+      controller.data_directory.string(), format_size(2 * size), allocated.error().message);
+}
+
+Result<void> save_cache_image(const ClusterConfig& config, const ControllerConfig& controller,
+                              MutableByteSpan memory) {
+  const std::vector<ImageRange> ranges = list_used_ranges(memory, controller.shard_count);
   if (ranges.empty()) return {};
   const ByteSpan table = std::as_bytes(std::span(ranges));
   const ImageHeader header{.table_checksum = compute_checksum(table),
@@ -183,10 +205,12 @@ Result<void> save_cache_image(const fs::path& data_directory, MutableByteSpan me
     parts.emplace_back(memory.subspan(range.offset, range.size));
     size += range.size;
   }
-  const fs::path path = get_cache_image_path(data_directory);
+  const fs::path path = get_cache_image_path(controller.data_directory);
   spdlog::info("saving {} of the cache to {}, because the pool may lack its data",
                format_size(size), path.string());
-  const Result<void> saved = replace_file_with_parts(path, parts);
+  const Result<void> saved = is_image_preallocated(config, controller)
+                                 ? replace_file_from_reserve(path, parts)
+                                 : replace_file_with_parts(path, parts);
   if (saved) return {};
   return make_error(saved.error().code,
                     "the cache is not saved, so a power-off may lose unflushed writes: {}",

@@ -17,9 +17,13 @@ std::filesystem::path get_cache_image_path(const std::filesystem::path& data_dir
 // process.
 bool may_need_cache(const ClusterMap* map, std::string_view node_name, uint64_t incarnation);
 
+// Allocates the space of two images, unless the configuration turns that off.
+Result<void> preallocate_cache_images(const ClusterConfig& config,
+                                      const ControllerConfig& controller);
+
 // Writes the image atomically and durably, unless the cache is empty. No shard may be running.
-Result<void> save_cache_image(const std::filesystem::path& data_directory, MutableByteSpan memory,
-                              uint32_t shard_count);
+Result<void> save_cache_image(const ClusterConfig& config, const ControllerConfig& controller,
+                              MutableByteSpan memory);
 
 // Fills an unformatted cache from the image, if there is one. Fails if the image is damaged, or is
 // that of another cache.

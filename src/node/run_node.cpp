@@ -137,6 +137,7 @@ Result<void> serve_controller(const ClusterConfig& config, const ControllerConfi
   if (auto checked = check_data_directory_id(storage_id_path, controller); !checked) return checked;
   if (auto removed = remove_unneeded_storage_id(controller, storage_id_path); !removed)
     return removed;
+  if (auto allocated = preallocate_cache_images(config, controller); !allocated) return allocated;
   const bool is_cache_new = !exists(controller.cache_path);
   cache = CacheMapping::open(controller.cache_path, controller.cache_size);
   if (!cache) return tl::unexpected(cache.error());
@@ -167,7 +168,8 @@ Result<void> serve_controller(const ClusterConfig& config, const ControllerConfi
                                                     **cache, identity->cache_id);
   const MapPointer map = runtime.get_map_store().get_map();
   const bool needs_image =
-      may_need_cache(map.get(), controller.name, runtime.get_identity(0).incarnation);
+      may_need_cache(map.get(), controller.name, runtime.get_identity(0).incarnation) ||
+      map->version < (*cache)->update_header(0).start_version;
   // Peers see the exit before the save, which may take minutes.
   created_runtime->reset();
   (*cache)->record_exit(map == nullptr ? nullptr : map->find_node(controller.name),
@@ -176,10 +178,9 @@ Result<void> serve_controller(const ClusterConfig& config, const ControllerConfi
     return combine_results(
         {served, remove_cache_image(controller.data_directory, storage_id_path)});
   }
-  return combine_results(
-      {served, check_data_directory_id(storage_id_path, controller),
-       save_cache_image(controller.data_directory, memory, controller.shard_count),
-       remove_unneeded_storage_id(controller, storage_id_path)});
+  return combine_results({served, check_data_directory_id(storage_id_path, controller),
+                          save_cache_image(config, controller, memory),
+                          remove_unneeded_storage_id(controller, storage_id_path)});
 }
 
 Result<void> run_pool_shards(const ClusterConfig& config, const PoolConfig& pool,

@@ -10,8 +10,10 @@ import nbd
 import pytest
 
 from harness import wait_until
+from test_cache_image import create_images, list_images
 from test_etcd_membership import wait_for_members
-from volume_data import MIB, assert_contents, create_filled_volume, open_disk, run_tool
+from volume_data import (LONG_DESTAGE_AGE, MIB, assert_contents, create_filled_volume, open_disk,
+                         run_tool)
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="mounts need root")
 
@@ -96,3 +98,36 @@ def test_the_write_that_fills_every_file_system_gets_enospc(cluster):
                         pytest.fail(f"the write at offset {offset} has no reply")
                     handle.poll(100)
         assert raised.value.errnum == errno.ENOSPC
+
+
+def enable_image_preallocation(cluster):
+    path = cluster.directory / "cluster.toml"
+    path.write_text("preallocate_cache_images = true\n" + path.read_text())
+
+
+def test_cache_images_are_saved_on_full_file_systems(start_cluster):
+    cluster = start_cluster(controllers=2, cache_size="32M", destage_age=LONG_DESTAGE_AGE)
+    enable_image_preallocation(cluster)
+    with mount_data_directories(cluster, cluster.get_node_names("controller")) as directories:
+        for directory in directories:
+            fill_file_system(directory)
+        data = create_images(cluster)
+        assert len(list_images(cluster)) == 2
+        cluster.start()
+        assert_contents(cluster, "disk", data)
+        wait_until(lambda: not list_images(cluster), "the images' deletion")
+
+
+def test_a_controller_does_not_start_without_space_for_its_cache_images(cluster):
+    with mount_data_directories(cluster, ["controller-1"]) as [directory]:
+        data = create_filled_volume(cluster, "disk", MIB)
+        cluster.kill_nodes("controller-1")
+        enable_image_preallocation(cluster)
+        fill_file_system(directory, 20 * MIB)
+        result = cluster.run_command("start", "--dir", cluster.directory, "controller-1",
+                                     expected_status=1)
+        assert "for two cache images" in result.stderr
+        assert shutil.disk_usage(directory).free > 10 * MIB
+        (directory / "filler").unlink()
+        cluster.start_node("controller-1")
+        assert_contents(cluster, "disk", data)

@@ -2,6 +2,8 @@
 
 import json
 import os
+import re
+from pathlib import Path
 
 import pytest
 
@@ -49,6 +51,21 @@ def test_qemu_img_converts_and_compares(cluster, volume_uri, image_path):
     assert "identical" in run_tool("qemu-img", "compare", "-f", "raw", "-F", "raw", image_path,
                                    volume_uri)
     assert_contents(cluster, "disk", image_path.read_bytes())
+
+
+def test_the_documented_import_sends_no_request_for_holes(cluster, scratch_directory):
+    guide = (Path(__file__).parents[2] / "docs" / "attaching-hosts.md").read_text()
+    options = re.search(r"^qemu-img convert (.*) image.qcow2", guide, re.MULTILINE)[1].split()
+    image_path = scratch_directory / "image.qcow2"
+    run_tool("qemu-img", "create", "-f", "qcow2", image_path, "1T")
+    run_tool("qemu-io", "-c", "write -P 7 512G 64k", image_path)
+    cluster.create_volume("new", "1T")
+    uri = cluster.get_volume_uri("new")
+    trace_path = scratch_directory / "trace"
+    run_tool("qemu-img", "--trace", f"enable=nbd_send_request,file={trace_path}", "convert",
+             *options, image_path, uri)
+    assert 1 <= trace_path.read_text().count("nbd_send_request") <= 4
+    run_tool("qemu-io", "-f", "raw", "-c", "read -P 7 512G 64k", "-c", "read -P 0 0 1M", uri)
 
 
 def test_nbdcopy_copies_in_both_directions(cluster, volume_uri, image_path):

@@ -108,16 +108,16 @@ enum class AdminOperation : uint8_t {
   // take effect.
   kCreateHost = 48,  // AdminReply::first_id is the key_version.
   kRekeyHost = 49,   // The same.
-  kDeleteHost = 50,
+  kDeleteHost = 50,  // detaches_clients.
   kFenceHost = 51,
   kUnfenceHost = 52,
   kGrantVolumes = 53,   // names, grant_mode. All or none.
   kRevokeVolumes = 54,  // names. All or none.
 
   kUpdateAttachments = 80,  // ids (one session), attachments.
-  // names of volumes or exports, and ids: their attachments that the sender saw as open. Erases
-  // their interrupted attachments, unless one is among ids or newer than the request.
-  kDetachClients = 81,
+  kDetachClients = 81,      // ids of the attachments to erase. names are for the audit log.
+  // name, for the audit log. AdminReply::first_id is a new map version, for a pinned name.
+  kPinVolume = 82,
 };
 
 struct AdminRequest {

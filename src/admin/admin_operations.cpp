@@ -44,7 +44,8 @@ AdminOperationTraits get_operation_traits(AdminOperation operation) {
     case kGrantVolumes:        return {"host grant", kAdministrator, kAwaited, kFetchedMap};
     case kRevokeVolumes:       return {"host revoke", kAdministrator, kAwaited, kUnchecked};
     case kUpdateAttachments:   return {"", kAnyHost, kUnfenced, kUnchecked};
-    case kDetachClients:       return {"volume detach", kAdministrator, kUnfenced, kSendersMap};
+    case kDetachClients:       return {"volume detach", kAdministrator, kUnfenced, kUnchecked};
+    case kPinVolume:           return {"volume attach", kAnyHost, kUnfenced, kUnchecked};
   }
   // clang-format on
   return {};

@@ -4,12 +4,13 @@
 #include <filesystem>
 
 #include "base/files.hpp"
+#include "cli/attachment_commands.hpp"
 #include "cli/command.hpp"
 #include "cli/output.hpp"
 #include "management/command_error.hpp"
+#include "management/host_operations.hpp"
 #include "management/session_operations.hpp"
 #include "management/volume_usage.hpp"
-#include "map/map_check.hpp"
 
 namespace symblock {
 namespace {
@@ -72,30 +73,49 @@ void add_host_show_command(CLI::App& noun, CommandOptions& client) {
       ->required();
 }
 
-// The key is derived here from the administrator's, so it never crosses the network.
-void issue_key(ClusterConnection& connection, const AdminRequest& request, const fs::path& path,
-               bool is_json) {
+void add_host_option(CLI::App& command, AdminRequest& request) {
+  command.add_option("HOST", request.host_name, "The host's name")->required();
+}
+
+void add_host_detach_flag(CLI::App& command, AdminRequest& request) {
+  command.add_flag("--detach", request.detaches_clients,
+                   "The host's old NBD clients are stopped: erase the marks that refuse new ones");
+}
+
+// No key is issued that cannot be stored.
+void require_new_file(const fs::path& path) {
   if (fs::exists(fs::symlink_status(path))) {
-    throw CommandError("{} already exists; remove it or pass another --output", path.string());
+    throw CommandError(EEXIST, "{} already exists; remove it or pass another --output",
+                       path.string());
   }
   if (::access(fs::absolute(path).parent_path().c_str(), W_OK) != 0) {
     throw_error(make_file_error("create", path));
   }
-  const AdminReply reply = require_success(connection.send_request(request));
-  ClientConfig config = connection.get_config();
-  config.host_name = request.host_name;
-  config.credential = derive_host_credential(config.credential, request.host_name,
-                                             static_cast<MapVersion>(reply.first_id));
-  if (const Result<void> saved = save_client_config(config, path); !saved) {
-    throw CommandError("{}; 'symblock host rekey {}' issues another key", saved.error().message,
-                       request.host_name);
-  }
-  if (is_json) {
-    print_json({{"name", request.host_name}, {"client_file", fs::absolute(path)}});
+}
+
+void write_client_file(ClusterConnection& connection, const AdminRequest& request,
+                       const fs::path& path, bool is_json) {
+  const bool uses_stdout = path == "-";
+  if (!uses_stdout) require_new_file(path);
+  const auto [config, marks] = issue_host_key(connection, request);
+  Json result = {{"name", request.host_name}};
+  if (uses_stdout) {
+    result["client_file_text"] = format_client_config(config);
+    if (!is_json) fmt::print("{}", format_client_config(config));
   } else {
-    fmt::print("Wrote {}. Copy it to host '{}' and keep it private.\n", path.string(),
-               request.host_name);
+    if (const Result<void> saved = save_client_config(config, path); !saved) {
+      throw CommandError("{}; 'symblock host rekey {}' issues another key", saved.error().message,
+                         request.host_name);
+    }
+    result["client_file"] = fs::absolute(path);
+    if (!is_json) {
+      fmt::print("Wrote {}. Copy it to host '{}' and keep it private.\n", path.string(),
+                 request.host_name);
+    }
   }
+  result["marks"] = describe_marks(marks);
+  if (is_json) print_json(result);
+  print_marks(marks);
 }
 
 void add_key_command(CLI::App& noun, const std::string& name, const std::string& description,
@@ -104,13 +124,16 @@ void add_key_command(CLI::App& noun, const std::string& name, const std::string&
   const auto path = std::make_shared<fs::path>();
   CLI::App& command = add_client_command(
       noun, name, description, client, [request, path, &client](ClusterConnection& connection) {
-        require_success(check_name(request->host_name, "host"));
-        issue_key(connection, *request,
-                  path->empty() ? fs::path(request->host_name + ".toml") : *path, client.is_json);
+        write_client_file(connection, *request,
+                          path->empty() ? fs::path(request->host_name + ".toml") : *path,
+                          client.is_json);
       });
-  command.add_option("HOST", request->host_name, "The host's name")->required();
-  command.add_option("-o,--output", *path, "The host's new client file (default: HOST.toml)")
+  add_host_option(command, *request);
+  command
+      .add_option("-o,--output", *path,
+                  "The host's new client file, or - for stdout (default: HOST.toml)")
       ->type_name("FILE");
+  if (operation == AdminOperation::kRekeyHost) add_host_detach_flag(command, *request);
 }
 
 std::pair<CLI::App&, AdminRequest&> add_host_command(CLI::App& noun, const std::string& name,
@@ -118,14 +141,33 @@ std::pair<CLI::App&, AdminRequest&> add_host_command(CLI::App& noun, const std::
                                                      CommandOptions& client,
                                                      AdminOperation operation) {
   const auto result = add_change_command(noun, name, description, client, operation);
-  result.first.add_option("HOST", result.second.host_name, "The host's name")->required();
+  add_host_option(result.first, result.second);
   return result;
+}
+
+// Adds a command whose `action` returns the marks that it affects.
+std::pair<CLI::App&, AdminRequest&> add_marks_command(
+    CLI::App& noun, const std::string& name, const std::string& description, CommandOptions& client,
+    AdminOperation operation, MarkList (*action)(ClusterConnection&, const AdminRequest&)) {
+  const auto request = std::make_shared<AdminRequest>(AdminRequest{.operation = operation});
+  CLI::App& command = add_client_command(
+      noun, name, description, client, [request, action, &client](ClusterConnection& connection) {
+        const MarkList marks = action(connection, *request);
+        if (client.is_json) {
+          print_json(
+              {{"map_version", connection.get_map()->version}, {"marks", describe_marks(marks)}});
+        }
+        print_marks(marks);
+      });
+  add_host_option(command, *request);
+  add_host_detach_flag(command, *request);
+  return {command, *request};
 }
 
 void add_grant_command(CLI::App& noun, CommandOptions& client) {
   const auto [command, request] =
-      add_host_command(noun, "grant", "Give a host access to volumes, as their only writer", client,
-                       AdminOperation::kGrantVolumes);
+      add_marks_command(noun, "grant", "Give a host access to volumes, as their only writer",
+                        client, AdminOperation::kGrantVolumes, give_host_access);
   command.add_option("VOLUME", request.names, "The volumes")->required();
   GrantMode& mode = request.grant_mode;
   CLI::Option* read_only = command.add_flag_callback(
@@ -154,12 +196,15 @@ void add_host_commands(CLI::App& root, CommandOptions& client) {
   revoke.add_option("VOLUME", request.names, "The volumes")->required();
   add_host_command(noun, "fence", "Stop all I/O of a host, and wait for its writes", client,
                    AdminOperation::kFenceHost);
-  add_host_command(noun, "unfence", "Let a fenced host use its grants again", client,
-                   AdminOperation::kUnfenceHost);
+  add_marks_command(noun, "unfence", "Let a fenced host use its grants again", client,
+                    AdminOperation::kUnfenceHost, give_host_access);
   add_key_command(noun, "rekey", "Revoke a host's key, and write a new client file", client,
                   AdminOperation::kRekeyHost);
-  add_host_command(noun, "delete", "Delete a host with its key and its grants", client,
-                   AdminOperation::kDeleteHost);
+  add_marks_command(noun, "delete", "Delete a host with its key and its grants", client,
+                    AdminOperation::kDeleteHost, apply_host_deletion)
+      .first.get_option("--detach")
+      ->description(
+          "Delete the host even if it has volumes attached, and erase the marks that it had");
 }
 
 }  // namespace symblock

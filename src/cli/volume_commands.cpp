@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "cli/attachment_commands.hpp"
 #include "cli/command.hpp"
 #include "management/volume_deletion.hpp"
 #include "management/volume_operations.hpp"
@@ -82,31 +83,6 @@ void add_delete_command(CLI::App& noun, CommandOptions& client) {
                    "Delete the volumes even if they are attached; their clients get I/O errors");
 }
 
-// New connections wait for the writes of an interrupted attachment, so they must be final first.
-void apply_detachment(ClusterConnection& connection, AdminRequest& request) {
-  const MapPointer map = connection.fetch_map();
-  std::set<VolumeId> volume_ids;
-  for (const Attachment* attachment : list_named_attachments(*map, request.names)) {
-    if (!is_interrupted(*map, *attachment)) {
-      request.ids.push_back(attachment->id);
-    } else if (attachment->is_writable && !attachment->is_dropped) {
-      volume_ids.insert(attachment->volume_id);
-    }
-  }
-  for (const VolumeId id : volume_ids) {
-    connection.apply_change({.operation = AdminOperation::kCloseSessions, .awaited_volume_id = id});
-  }
-  connection.apply_change(request);
-}
-
-void add_detach_command(CLI::App& noun, CommandOptions& client) {
-  const auto [command, request] = add_change_command(
-      noun, "detach", "Forget the NBD clients that lost their connections and have been stopped",
-      client, AdminOperation::kDetachClients, apply_detachment);
-  command.add_option("NAME", request.names, "The volumes, or the names that the clients used")
-      ->required();
-}
-
 void add_volume_show_command(CLI::App& noun, CommandOptions& client) {
   const auto name = std::make_shared<std::string>();
   const auto show_volume = [name, &client](ClusterConnection& connection) {
@@ -146,7 +122,7 @@ void add_volume_commands(CLI::App& root, CommandOptions& client) {
   add_resize_command(noun, client);
   add_rename_command(noun, client);
   add_delete_command(noun, client);
-  add_detach_command(noun, client);
+  add_attachment_commands(noun, client);
   add_locate_command(noun, client);
 }
 

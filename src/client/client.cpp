@@ -361,6 +361,10 @@ bool Client::has_unanswered_pings() const {
 
 SessionId Client::get_session_id() const { return implementation_->get_router().get_session_id(); }
 
+MapVersion Client::get_map_version() const {
+  return implementation_->get_router().get_map_version();
+}
+
 bool Client::is_session_closed() const { return implementation_->get_router().is_session_closed(); }
 
 const ClientMetrics& Client::get_metrics() const {

@@ -66,6 +66,8 @@ class Client {
   [[nodiscard]] bool has_unanswered_pings() const;
 
   [[nodiscard]] SessionId get_session_id() const;
+  // Returns the version that new requests carry, which can briefly lag behind the store's.
+  [[nodiscard]] MapVersion get_map_version() const;
   // Also true if the host's key was revoked, which the store's map never shows.
   [[nodiscard]] bool is_session_closed() const;
   [[nodiscard]] const ClientMetrics& get_metrics() const;

@@ -58,6 +58,9 @@ class Router final : private MessageHandler {
   void answer_challenge(const Writer::Challenge& challenge);
 
   [[nodiscard]] SessionId get_session_id() const { return session_id_; }
+  [[nodiscard]] MapVersion get_map_version() const {
+    return messenger_.get_map() != nullptr ? messenger_.get_map()->version : 0;
+  }
   [[nodiscard]] bool is_session_closed() const { return is_session_closed_; }
   ClientMetrics& get_metrics() { return metrics_; }
 

@@ -7,6 +7,7 @@
 #include <climits>
 #include <cstdlib>
 
+#include "base/files.hpp"
 #include "config/key_file.hpp"
 #include "config/toml_file.hpp"
 #include "io/endpoint_text.hpp"
@@ -66,7 +67,7 @@ Result<ClientConfig> load_client_config(const std::filesystem::path& path) {
   return config;
 }
 
-Result<void> save_client_config(const ClientConfig& config, const std::filesystem::path& path) {
+std::string format_client_config(const ClientConfig& config) {
   toml::array controllers;
   for (const Endpoint& endpoint : config.controller_endpoints) {
     controllers.push_back(format_endpoint_text(endpoint));
@@ -80,7 +81,11 @@ Result<void> save_client_config(const ClientConfig& config, const std::filesyste
                     {"key", format_key(credential.key)}};
   if (is_host) table.insert("key_version", int64_t{credential.key_version});
   if (!config.host_name.empty()) table.insert("host_name", config.host_name);
-  return write_toml_file(path, std::move(table));
+  return format_toml_file(std::move(table));
+}
+
+Result<void> save_client_config(const ClientConfig& config, const std::filesystem::path& path) {
+  return replace_file(path, format_client_config(config));
 }
 
 }  // namespace symblock

@@ -26,7 +26,9 @@ struct ClientConfig {
 
 // An empty `path` means the value of SYMBLOCK_CONFIG.
 Result<ClientConfig> load_client_config(const std::filesystem::path& path);
-// Replaces the file atomically, with mode 0600. An empty host_name is omitted.
+// Returns the contents of the file. An empty host_name is omitted.
+std::string format_client_config(const ClientConfig& config);
+// Replaces the file atomically, with mode 0600.
 Result<void> save_client_config(const ClientConfig& config, const std::filesystem::path& path);
 
 }  // namespace symblock

@@ -222,9 +222,13 @@ Result<void> read_toml_file(const std::filesystem::path& path,
   });
 }
 
-Result<void> write_toml_file(const std::filesystem::path& path, toml::table table) {
+std::string format_toml_file(toml::table table) {
   table.insert("format_version", kFormatVersion);
-  return replace_file(path, format_table(table));
+  return format_table(table);
+}
+
+Result<void> write_toml_file(const std::filesystem::path& path, toml::table table) {
+  return replace_file(path, format_toml_file(std::move(table)));
 }
 
 Result<void> append_toml_tables(const std::filesystem::path& path, const toml::table& tables) {

@@ -77,7 +77,9 @@ class TableReader {
 
 // Parses the file, checks its format_version key if it has one, and visits the root table.
 Result<void> read_toml_file(const std::filesystem::path& path, const TableReader::Visitor& visitor);
-// Adds the format_version key and replaces the file atomically.
+// Adds the format_version key.
+std::string format_toml_file(toml::table table);
+// Adds that key too, and replaces the file atomically.
 Result<void> write_toml_file(const std::filesystem::path& path, toml::table table);
 // Appends arrays of tables to the text of an existing file, and replaces it atomically.
 Result<void> append_toml_tables(const std::filesystem::path& path, const toml::table& tables);

@@ -51,13 +51,18 @@ Result<void> check_policies_known(const ClusterMap& map, const AdminEnvelope& en
 
 Result<void> check_grants_known(const ClusterMap& map, const AdminEnvelope& envelope) {
   const Host* host = map.find_host(envelope.request.host_name);
+  if (host == nullptr) return {};
   for (const std::string& name : envelope.request.names) {
     const Volume* volume = map.find_volume(name);
-    if (host == nullptr || volume == nullptr) continue;
-    if (volume->revoked_host_id == host->id) {
-      auto result = check_change_known(envelope, volume->revocation_version,
-                                       fmt::format("volume {:?} was revoked", name));
-      if (!result) return result;
+    if (volume == nullptr) continue;
+    const auto revocation = std::ranges::find(volume->revocations, host->id, &Revocation::host_id);
+    const MapVersion version = revocation != volume->revocations.end()
+                                   ? revocation->version
+                                   : volume->dropped_revocation_version;
+    if (auto result =
+            check_change_known(envelope, version, fmt::format("volume {:?} was revoked", name));
+        !result) {
+      return result;
     }
     const Grant* grant = host->find_grant(volume->id);
     if (grant == nullptr || grant->is_writable) continue;
@@ -66,20 +71,6 @@ Result<void> check_grants_known(const ClusterMap& map, const AdminEnvelope& enve
     if (!result) return result;
   }
   return check_volume_ids(map, envelope.request);
-}
-
-Result<void> check_interruptions_known(const ClusterMap& map, const AdminEnvelope& envelope) {
-  const std::set<AttachmentId> open_ids(envelope.request.ids.begin(), envelope.request.ids.end());
-  for (const Attachment* attachment : list_named_attachments(map, envelope.request.names)) {
-    if (is_interrupted(map, *attachment) &&
-        (attachment->since_version > envelope.base_version || open_ids.contains(attachment->id))) {
-      return make_error(ESTALE,
-                        "an NBD client of {:?} lost its connection after the request was made; "
-                        "repeat the command if it still applies",
-                        attachment->export_name);
-    }
-  }
-  return {};
 }
 
 Result<void> execute_drain(MapEditor& editor, std::string_view name) {
@@ -136,8 +127,6 @@ Result<void> check_request_current(const ClusterMap& map, const AdminEnvelope& e
                                   fmt::format("node {:?} was drained", node->name));
       }
       return {};
-    case AdminOperation::kDetachClients:
-      return check_interruptions_known(map, envelope);
     case AdminOperation::kResumeCluster:
       return check_change_known(envelope, map.settings.stop_version, "the cluster was stopped");
     default:
@@ -236,7 +225,7 @@ Result<void> execute_operation(MapEditor& editor, const AdminEnvelope& envelope,
       first_id = editor.get_map().version;
       return rekey_host(editor, request.host_name);
     case AdminOperation::kDeleteHost:
-      return delete_host(editor, request.host_name);
+      return delete_host(editor, request.host_name, request.detaches_clients);
     case AdminOperation::kFenceHost:
       return fence_host(editor, request.host_name);
     case AdminOperation::kUnfenceHost:
@@ -248,7 +237,11 @@ Result<void> execute_operation(MapEditor& editor, const AdminEnvelope& envelope,
     case AdminOperation::kUpdateAttachments:
       return execute_attachment_update(editor, request);
     case AdminOperation::kDetachClients:
-      return detach_interrupted_clients(editor, request.names);
+      erase_attachments(editor, request.ids);
+      return {};
+    case AdminOperation::kPinVolume:
+      first_id = editor.get_map().version;
+      return {};
     default:
       return make_error(ENOTSUP, "admin operation {} is unknown",
                         static_cast<int>(request.operation));

@@ -18,7 +18,6 @@ class AttachedVolume final : private CompletionHandler {
     std::string export_name;  // As the client sent it.
     VolumeHandle volume;
     bool is_writable = false;
-    uint32_t process_id = 0;  // Of the client, if it is known.
   };
 
   enum class CloseReason : uint8_t {
@@ -48,10 +47,12 @@ class AttachedVolume final : private CompletionHandler {
   [[nodiscard]] bool is_drained() const { return unfinished_count_ == 0; }
   [[nodiscard]] Status get_status() const;
 
-  // Whether the process that opened the volume is known, and has exited.
-  [[nodiscard]] bool has_process_exited() const;
-  // The connection has outlived that process.
-  void record_orphan();
+  // Call it before each write or trim, and hold that back while it returns false. The first one by
+  // a pinned name waits until the map has superseded the name's older connections.
+  bool prepare_write();
+  // Whether a newer connection with the same pinned name has begun to write. This one's writes then
+  // fail, and it must confirm no challenge.
+  [[nodiscard]] bool is_superseded() const;
 
   // The client has gone, although its requests may be unfinished.
   void handle_disconnection() { open_volume_.reset(); }
@@ -61,16 +62,18 @@ class AttachedVolume final : private CompletionHandler {
   [[nodiscard]] AttachmentId get_attachment_id() const { return attachment_id_; }
 
  private:
-  [[nodiscard]] Result<void> check_attachment(const ClusterMap& map,
-                                              const Attachment* attachment) const;
+  [[nodiscard]] Result<void> check_name(const ClusterMap& map, const Attachment* attachment) const;
   void handle_completion(BlockRequest& request, int error) override;
-  bool is_abandoned() override { return handler_->is_abandoned(); }
+  bool is_abandoned() override { return is_superseded() || handler_->is_abandoned(); }
 
   ClusterAccess& cluster_;
   FrontEndSession& session_;
   RequestMetrics& metrics_;
   Target target_;
   const AttachmentId attachment_id_;
+  const bool is_pinned_;
+  bool has_prepared_write_ = false;
+  MapVersion write_version_ = 0;  // If not 0, its older connections are superseded in this version.
   OpenVolumePointer open_volume_;
   CompletionHandler* handler_ = nullptr;
   uint32_t unfinished_count_ = 0;

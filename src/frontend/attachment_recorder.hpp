@@ -2,8 +2,6 @@
 #pragma once
 
 #include <deque>
-#include <functional>
-#include <map>
 #include <set>
 
 #include "frontend/session_context.hpp"
@@ -16,21 +14,15 @@ class AttachmentRecorder {
 
   // Assigns the attachment its ID, and returns that.
   AttachmentId record_open(Attachment attachment);
-  // Once this is false, the store's map has the attachment, unless the cluster has refused it.
-  [[nodiscard]] bool is_open_pending(AttachmentId id) const { return pending_ids_.contains(id); }
-  // Settles the predecessors of attachment `id`. `is_session_final` says whether no write of a
-  // closed session can still take effect.
-  void record_reconnection(AttachmentId id, const std::function<bool(SessionId)>& is_session_final);
-  // The client can no longer be identified, because its connection has outlived its process.
-  void record_orphan(AttachmentId id);
-  // Keeps the attachment until `process_id` has exited, or for good if that is 0.
-  void record_interruption(AttachmentId id, uint32_t process_id);
-  // After an announced disconnection, by which only one client of the process has detached.
-  void record_disconnection(AttachmentId id, uint32_t process_id);
+  // The attachment has a pinned name, and supersedes that name's older ones.
+  void record_first_write(AttachmentId id);
+  // Once this is false, the store's map has the outcome of the two calls above.
+  [[nodiscard]] bool is_pending(AttachmentId id) const { return pending_ids_.contains(id); }
+  void record_interruption(AttachmentId id);
   void record_close(AttachmentId id);
 
   // Call it once per FrontEndOptions::check_interval.
-  void handle_tick();
+  void handle_tick() { send_update(); }
 
  private:
   struct Batch {
@@ -46,9 +38,6 @@ class AttachmentRecorder {
   const SessionContext& context_;
   std::deque<Batch> batches_;
   std::set<AttachmentId> pending_ids_;
-  // Each has replaced an interrupted attachment, which may be another client's in its process.
-  std::set<AttachmentId> successor_ids_;
-  std::map<AttachmentId, uint32_t> interrupted_process_ids_;
   bool is_sending_ = false;
 };
 

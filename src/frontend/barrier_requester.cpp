@@ -13,9 +13,9 @@ constexpr SessionId kPredecessorId = 0;
 
 }  // namespace
 
-BarrierRequester::BarrierRequester(const SessionContext& context, AttachmentRecorder& recorder,
+BarrierRequester::BarrierRequester(const SessionContext& context,
                                    WriteOrder::Registry& write_orders)
-    : context_(context), recorder_(recorder), write_orders_(write_orders) {
+    : context_(context), write_orders_(write_orders) {
   write_orders_.add_session(context_.session.id);
   fence_predecessors();
 }
@@ -101,12 +101,7 @@ bool BarrierRequester::advance_wait(const MapPointer& map, Wait& wait) {
   const VolumeId volume_id = wait.request.volume_id;
   const auto is_final = [&](SessionId id) { return has_close_taken_effect(id, volume_id); };
   std::erase_if(wait.silent_times, [&](const auto& entry) { return is_final(entry.first); });
-  if (wait.silent_times.empty()) {
-    if (wait.request.sequence == 0) {
-      recorder_.record_reconnection(wait.request.attachment_id, is_final);
-    }
-    return true;
-  }
+  if (wait.silent_times.empty()) return true;
   const auto is_closed = [&](SessionId id) { return map->find_session(id) == nullptr; };
   if (std::ranges::any_of(std::views::keys(wait.silent_times), is_closed)) {
     fence_volume(map, volume_id);

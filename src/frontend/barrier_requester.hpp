@@ -7,7 +7,6 @@
 #include <memory>
 #include <set>
 
-#include "frontend/attachment_recorder.hpp"
 #include "frontend/session_context.hpp"
 #include "frontend/write_order.hpp"
 
@@ -15,8 +14,7 @@ namespace symblock {
 
 class BarrierRequester {
  public:
-  BarrierRequester(const SessionContext& context, AttachmentRecorder& recorder,
-                   WriteOrder::Registry& write_orders);
+  BarrierRequester(const SessionContext& context, WriteOrder::Registry& write_orders);
   ~BarrierRequester();
 
   void start_barrier(const Attachment& attachment, const std::shared_ptr<WriteOrder>& order);
@@ -62,7 +60,6 @@ class BarrierRequester {
   [[nodiscard]] bool has_close_taken_effect(SessionId id, VolumeId volume_id) const;
 
   const SessionContext& context_;
-  AttachmentRecorder& recorder_;
   WriteOrder::Registry& write_orders_;
   std::map<AttachmentId, Wait> waits_;
   // The results of update_selection, and the tables that they were computed from.

@@ -3,12 +3,18 @@
 #include <cerrno>
 
 #include "map/attachments.hpp"
+#include "map/pinned_name.hpp"
 
 namespace symblock {
 
 Result<const Volume*> find_export(const VolumeView& view, std::string_view name) {
   if (view.is_blocked()) return view.get_volume(name);
   const ClusterMap& map = view.get_map();
+  if (const auto pin = parse_pinned_name(map, name)) {
+    const Volume* volume = map.find_volume(pin->volume_id);
+    const bool is_visible = volume != nullptr && view.get_access(volume->id) != VolumeAccess::kNone;
+    return view.get_volume(is_visible ? volume->name : name);
+  }
   const Volume* named_volume = map.find_volume(name);
   for (const auto& [id, attachment] : *map.attachments) {
     if (attachment.host_id != view.get_host_id() || attachment.export_name != name) continue;

@@ -34,9 +34,6 @@ struct FrontEndOptions {
   bool trusts_loopback = true;
   // If set, it can still refuse a client that only trusts_loopback admits.
   std::function<Result<void>(const Endpoint& client)> check_loopback_client;
-  // See Attachment. If it is not 0, has_process_exited is required.
-  uint64_t process_namespace = 0;
-  std::function<bool(uint32_t process_id)> has_process_exited;
 
   Duration handshake_timeout = std::chrono::seconds(30);
   // After this time, a fetch of the map is repeated.

@@ -18,7 +18,7 @@ FrontEndSession::FrontEndSession(SessionContext session_context, Identity identi
     : context(std::move(session_context)),
       client(context.reactor, context.store, std::move(identity), context.session.id,
              make_client_options(context.options)),
-      barrier_requester(context, attachments, write_orders),
+      barrier_requester(context, write_orders),
       barrier_responder_(context, write_orders),
       metrics_(metrics) {}
 

@@ -81,8 +81,6 @@ class Connection {
   // in handle_input, before any output, while the peer awaits a reply. Then destroy this object.
   virtual void transfer_to(Reactor& target, AcceptCallback callback) = 0;
   [[nodiscard]] virtual Endpoint get_remote_endpoint() const = 0;
-  // Returns the ID of the process that connected to a Unix socket, and otherwise 0.
-  [[nodiscard]] virtual uint32_t get_remote_process_id() const { return 0; }
 };
 
 // Keeps a listener, timer or hook active until it is destroyed.

@@ -186,12 +186,6 @@ size_t get_receive_buffer_size(const FileDescriptor& socket) {
   return buffer_size;
 }
 
-uint32_t get_peer_process_id(const FileDescriptor& socket) {
-  ucred peer{};
-  socklen_t size = sizeof peer;
-  return getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 ? peer.pid : 0;
-}
-
 Endpoint get_peer_endpoint(const FileDescriptor& socket) {
   SocketAddress address;
   std::array<char, NI_MAXHOST> host{};

@@ -44,7 +44,5 @@ size_t get_receive_buffer_size(const FileDescriptor& socket);
 
 // Returns the host "unix" for a Unix socket, and an empty endpoint after a reset.
 Endpoint get_peer_endpoint(const FileDescriptor& socket);
-// Returns 0 unless `socket` is a Unix socket whose peer is visible in this PID namespace.
-uint32_t get_peer_process_id(const FileDescriptor& socket);
 
 }  // namespace symblock

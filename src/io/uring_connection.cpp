@@ -63,7 +63,6 @@ class StreamSocket final : public UringSocket, private CompletionTarget, private
   [[nodiscard]] Endpoint get_remote_endpoint() const {
     return connection_attempt_ ? connection_attempt_->endpoint : get_peer_endpoint(socket_);
   }
-  [[nodiscard]] uint32_t get_remote_process_id() const { return get_peer_process_id(socket_); }
   [[nodiscard]] UringLoop& get_loop() const { return loop_; }
 
   void add_operations() override;
@@ -389,9 +388,6 @@ class UringConnection final : public Connection {
   }
   [[nodiscard]] Endpoint get_remote_endpoint() const override {
     return socket_->get_remote_endpoint();
-  }
-  [[nodiscard]] uint32_t get_remote_process_id() const override {
-    return socket_->get_remote_process_id();
   }
 
  private:

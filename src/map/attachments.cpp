@@ -3,10 +3,14 @@
 #include <algorithm>
 #include <cerrno>
 #include <limits>
+#include <map>
 #include <set>
+#include <tuple>
 
 #include "base/test_hooks.hpp"
+#include "map/data_loss.hpp"
 #include "map/map_check.hpp"
+#include "map/pinned_name.hpp"
 
 namespace symblock {
 namespace {
@@ -20,6 +24,9 @@ bool is_export_allowed(const ClusterMap& map, HostId host_id, const Attachment& 
   if (const Host* host = map.find_host(host_id)) {
     const Grant* grant = host->find_grant(volume->id);
     if (grant == nullptr || (attachment.is_writable && !grant->is_writable)) return false;
+  }
+  if (const auto pin = parse_pinned_name(map, attachment.export_name)) {
+    return pin->volume_id == volume->id;
   }
   return volume->name == attachment.export_name ||
          std::ranges::any_of(list_attachments(map, volume->id), [&](const Attachment* other) {
@@ -38,7 +45,7 @@ void add_attachments(MapEditor& editor, const Session& session,
     ++host_count;
     if (!is_interrupted(map, attachment)) ++open_count;
   }
-  for (Attachment attachment : attachments) {
+  for (const Attachment& attachment : attachments) {
     if ((session.host_id != 0 &&
          (open_count >= kMaxHostAttachmentCount || host_count >= 2 * kMaxHostAttachmentCount)) ||
         map.attachments->size() >= kMaxAttachmentCount ||
@@ -46,52 +53,96 @@ void add_attachments(MapEditor& editor, const Session& session,
         !is_export_allowed(map, session.host_id, attachment)) {
       continue;
     }
-    attachment.session_id = session.id;
-    attachment.host_id = session.host_id;
-    attachment.since_version = map.version;
-    attachment.is_dropped = false;
-    attachment.first_version = 0;
-    editor.put_attachment(attachment);
+    const auto pin = parse_pinned_name(map, attachment.export_name);
+    editor.put_attachment({.id = attachment.id,
+                           .session_id = session.id,
+                           .host_id = session.host_id,
+                           .volume_id = attachment.volume_id,
+                           .export_name = attachment.export_name,
+                           .is_writable = attachment.is_writable,
+                           .since_version = map.version,
+                           .first_version = pin ? pin->version : 0,
+                           .protocol = attachment.protocol});
     ++host_count;
     ++open_count;
   }
 }
 
-// Unknown clients of one export cannot be told apart, so one attachment stands for them all. It is
-// the last to end, which an earlier `volume detach` does not erase.
-void drop_attachment(MapEditor& editor, Attachment attachment) {
-  attachment.is_dropped = true;
-  editor.put_attachment(attachment);
-  if (is_process_known(attachment)) return;
-  for (const Attachment* other : list_attachments(editor.get_map(), attachment.volume_id)) {
-    if (other->id != attachment.id && other->is_dropped && !is_process_known(*other) &&
-        other->host_id == attachment.host_id && other->export_name == attachment.export_name) {
-      attachment.first_version = std::min(get_open_version(*other), get_open_version(attachment));
-      editor.erase_attachment(other->id);
-      return editor.put_attachment(attachment);
-    }
-  }
+// Marks with equal keys refuse the same clients, and differ only in their open version.
+auto get_merge_key(const Attachment& mark) {
+  return std::tuple(mark.volume_id, mark.host_id, mark.export_name, mark.is_writable,
+                    mark.is_dropped, mark.protocol, mark.host_deletion_version);
 }
 
-void apply_reconnection(MapEditor& editor, const Reconnection& reconnection) {
-  Attachment successor = *editor.get_map().find_attachment(reconnection.id);
-  const auto predecessors = list_predecessors(editor.get_map(), successor);
-  const auto position =
-      std::ranges::find(predecessors, reconnection.predecessor_id, &Attachment::id);
-  if (position == predecessors.end()) return;
-  Attachment predecessor = **position;
-  const ClientMatch match = compare_clients(predecessor, successor);
-  if (reconnection.has_process_exited) {
-    editor.erase_attachment(predecessor.id);
-  } else if (match == ClientMatch::kCertain && successor.first_version == 0) {
-    successor.first_version = get_open_version(predecessor);
-    editor.put_attachment(successor);
-    editor.erase_attachment(predecessor.id);
-  } else if (match == ClientMatch::kPossible) {
-    // Nobody may be left who can see a process of another namespace exit.
-    if (is_process_known(successor)) predecessor.process_id = 0;
-    drop_attachment(editor, std::move(predecessor));
+// Each of `ended` has just been interrupted, and absorbs the older marks with its key.
+void merge_marks(MapEditor& editor, std::vector<Attachment> ended) {
+  if (ended.empty()) return;
+  std::vector<AttachmentId> erased_ids;
+  std::set<VolumeId> volume_ids;
+  std::map<decltype(get_merge_key({})), Attachment> marks;
+  for (Attachment& attachment : ended) {
+    volume_ids.insert(attachment.volume_id);
+    if (is_pinned(attachment)) {
+      erased_ids.push_back(attachment.id);
+    } else {
+      marks.try_emplace(get_merge_key(attachment), std::move(attachment));
+    }
   }
+  const ClusterMap& map = editor.get_map();
+  std::map<AttachmentId, const Attachment*> changed_marks;
+  for (const auto& [id, other] : *map.attachments) {
+    if (!volume_ids.contains(other.volume_id) || !is_interrupted(map, other)) continue;
+    const auto position = marks.find(get_merge_key(other));
+    if (position == marks.end() || position->second.id == id) continue;
+    Attachment& mark = position->second;
+    mark.first_version = std::min(get_open_version(mark), get_open_version(other));
+    changed_marks.emplace(mark.id, &mark);
+    erased_ids.push_back(id);
+  }
+  for (const auto& [id, mark] : changed_marks) editor.put_attachment(*mark);
+  erase_attachments(editor, erased_ids);
+}
+
+void supersede_older_writers(MapEditor& editor, const Attachment& writer) {
+  if (writer.is_superseded) return;
+  std::vector<Attachment> superseded;
+  for (const Attachment* older : list_older_writers(editor.get_map(), writer)) {
+    superseded.emplace_back(*older).is_superseded = true;
+  }
+  for (const Attachment& attachment : superseded) editor.put_attachment(attachment);
+}
+
+// Whether the client of `attachment` may return as a client of `host`, or, if that is null, of an
+// administrator. A host that had its grant before the attachment's host was deleted is another one.
+bool may_return_as(const Attachment& attachment, const Host* host) {
+  if (attachment.host_id != kDeletedHostId) {
+    return attachment.host_id == (host != nullptr ? host->id : 0);
+  }
+  if (host == nullptr) return true;
+  const Grant* grant = host->find_grant(attachment.volume_id);
+  return grant != nullptr && grant->since_version >= attachment.host_deletion_version;
+}
+
+// Whether the client may repeat a write from before `host` last lacked write access: before its
+// grant, its key or its last fence. Another writer may have written since.
+bool is_opened_before_access(const Attachment& attachment, const Host* host) {
+  const Grant* grant = host != nullptr ? host->find_grant(attachment.volume_id) : nullptr;
+  return grant != nullptr && grant->is_writable && attachment.is_writable &&
+         is_rule_enabled("map.refuse_outdated_writers") &&
+         get_open_version(attachment) < std::max({grant->since_version, grant->min_open_version,
+                                                  host->key_version, host->restriction_version});
+}
+
+tl::unexpected<Error> make_outdated_error(const ClusterMap& map, const Attachment& outdated,
+                                          std::string_view event) {
+  if (is_pinned(outdated)) {
+    return make_error(EACCES,
+                      "the pinned name {:?} is older than {}; stop its client, and get a new name "
+                      "from 'symblock volume attach'",
+                      outdated.export_name, event);
+  }
+  return make_error(EACCES, "a client that may be this one opened {:?} before {}; {}",
+                    outdated.export_name, event, describe_detachment(map, outdated));
 }
 
 }  // namespace
@@ -99,6 +150,8 @@ void apply_reconnection(MapEditor& editor, const Reconnection& reconnection) {
 bool is_interrupted(const ClusterMap& map, const Attachment& attachment) {
   return attachment.is_dropped || map.find_session(attachment.session_id) == nullptr;
 }
+
+bool is_pinned(const Attachment& attachment) { return is_pinned_name(attachment.export_name); }
 
 std::vector<const Attachment*> list_attachments(const ClusterMap& map, VolumeId volume_id) {
   std::vector<const Attachment*> attachments;
@@ -122,6 +175,32 @@ std::vector<const Attachment*> list_named_attachments(const ClusterMap& map,
   return attachments;
 }
 
+std::vector<const Attachment*> list_outdated_attachments(const ClusterMap& map, const Host& host) {
+  std::vector<const Attachment*> outdated;
+  for (const auto& [id, attachment] : *map.attachments) {
+    if (is_pinned(attachment) || !may_return_as(attachment, &host)) continue;
+    const Volume* volume = map.find_volume(attachment.volume_id);
+    if (is_opened_before_access(attachment, &host) ||
+        (volume != nullptr && is_opened_before_recovery(*volume, get_open_version(attachment)))) {
+      outdated.push_back(&attachment);
+    }
+  }
+  return outdated;
+}
+
+// Attachments of one map version count as older than each other, and the first to write remains.
+std::vector<const Attachment*> list_older_writers(const ClusterMap& map,
+                                                  const Attachment& attachment) {
+  if (!is_pinned(attachment) || !attachment.is_writable) return {};
+  std::vector<const Attachment*> writers = list_attachments(map, attachment.volume_id);
+  std::erase_if(writers, [&](const Attachment* other) {
+    return other->id == attachment.id || !is_pinned(*other) || !other->is_writable ||
+           other->is_superseded || other->first_version != attachment.first_version ||
+           other->since_version > attachment.since_version;
+  });
+  return writers;
+}
+
 std::string get_client_name(const ClusterMap& map, const Attachment& attachment) {
   if (const Host* host = map.find_host(attachment.host_id)) return host->name;
   if (attachment.host_id == kDeletedHostId) return "a deleted host";
@@ -129,46 +208,32 @@ std::string get_client_name(const ClusterMap& map, const Attachment& attachment)
   return session != nullptr ? session->owner_name : "administrator";
 }
 
-std::vector<const Attachment*> list_predecessors(const ClusterMap& map,
-                                                 const Attachment& attachment) {
-  std::vector<const Attachment*> predecessors = list_attachments(map, attachment.volume_id);
-  std::erase_if(predecessors, [&](const Attachment* other) {
-    return other->host_id != attachment.host_id || other->export_name != attachment.export_name ||
-           (other->is_writable && !attachment.is_writable) ||
-           other->since_version >= attachment.since_version || !is_interrupted(map, *other);
-  });
-  return predecessors;
-}
-
-ClientMatch compare_clients(const Attachment& left, const Attachment& right) {
-  if (left.host_id != right.host_id && std::max(left.host_id, right.host_id) != kDeletedHostId) {
-    return ClientMatch::kDifferent;
-  }
-  if (!is_process_known(left) || !is_process_known(right) ||
-      left.process_namespace != right.process_namespace) {
-    return ClientMatch::kPossible;
-  }
-  return left.process_id == right.process_id ? ClientMatch::kCertain : ClientMatch::kDifferent;
-}
-
-const Attachment& find_first_attachment(const ClusterMap& map, const Attachment& attachment) {
-  const Attachment* first = &attachment;
-  for (const Attachment* other : list_attachments(map, attachment.volume_id)) {
-    if (other->export_name == attachment.export_name &&
-        compare_clients(*other, attachment) != ClientMatch::kDifferent &&
-        get_open_version(*other) < get_open_version(*first)) {
-      first = other;
-    }
-  }
-  return *first;
-}
-
 std::string describe_detachment(const ClusterMap& map, const Attachment& attachment) {
-  std::string text =
-      fmt::format("stop that client, and run 'symblock volume detach {}'", attachment.export_name);
+  std::string text = "stop that client";
+  if (!is_pinned(attachment)) {
+    text += fmt::format(", and run 'symblock volume detach {}'", attachment.export_name);
+  }
   if (is_interrupted(map, attachment)) return text;
   return fmt::format("{}; if its NBD server is gone, first run 'symblock session close' for {:?}",
                      text, map.find_session(attachment.session_id)->owner_name);
+}
+
+Result<MapVersion> check_attachment(const ClusterMap& map, const Attachment& attachment) {
+  const Volume& volume = *map.find_volume(attachment.volume_id);
+  const Host* host = map.find_host(attachment.host_id);
+  MapVersion open_version = get_open_version(attachment);
+  for (const Attachment* other : list_attachments(map, volume.id)) {
+    if (other->export_name != attachment.export_name || !may_return_as(*other, host)) continue;
+    if (is_opened_before_recovery(volume, get_open_version(*other))) {
+      return make_outdated_error(map, *other, "an accepted loss of the volume's data");
+    }
+    if (attachment.is_writable && is_opened_before_access(*other, host)) {
+      return make_outdated_error(
+          map, *other, fmt::format("the last fence, key or grant of host {:?}", host->name));
+    }
+    open_version = std::min(open_version, get_open_version(*other));
+  }
+  return open_version;
 }
 
 Result<void> check_names_unreserved(const ClusterMap& map, std::span<const std::string> names,
@@ -197,50 +262,44 @@ Result<void> update_attachments(MapEditor& editor, SessionId session_id,
     const Attachment* attachment = map.find_attachment(id);
     return attachment != nullptr && attachment->session_id == session_id;
   };
-  for (const Reconnection& reconnection : update.reconnections) {
-    if (is_own(reconnection.id)) apply_reconnection(editor, reconnection);
-  }
-  for (const AttachmentId id : update.orphaned_ids | std::views::filter(is_own)) {
-    Attachment attachment = *map.find_attachment(id);
-    attachment.process_id = 0;
-    editor.put_attachment(attachment);
+  for (const AttachmentId id : update.writing_ids | std::views::filter(is_own)) {
+    supersede_older_writers(editor, *map.find_attachment(id));
   }
   for (const AttachmentId id : update.closed_ids | std::views::filter(is_own)) {
     editor.erase_attachment(id);
   }
+  std::vector<Attachment> ended;
   for (const AttachmentId id : update.interrupted_ids | std::views::filter(is_own)) {
-    drop_attachment(editor, *map.find_attachment(id));
+    ended.emplace_back(*map.find_attachment(id)).is_dropped = true;
+    editor.put_attachment(ended.back());
   }
+  merge_marks(editor, std::move(ended));
   return {};
 }
 
-Result<void> detach_interrupted_clients(MapEditor& editor, std::span<const std::string> names) {
-  const ClusterMap& map = editor.get_map();
-  std::set<std::string_view> export_names;
-  for (const auto& [id, attachment] : *map.attachments) export_names.insert(attachment.export_name);
-  for (const std::string& name : names) {
-    if (map.find_volume(name) != nullptr || export_names.contains(name)) continue;
-    return make_error(ENOENT, "no volume has the name {:?}, and no NBD client has used it",
-                      name.substr(0, kMaxNameSize));
+void interrupt_attachments(MapEditor& editor, std::span<const SessionId> session_ids) {
+  if (session_ids.empty()) return;
+  std::vector<Attachment> ended;
+  for (const auto& [id, attachment] : *editor.get_map().attachments) {
+    if (!attachment.is_dropped && std::ranges::binary_search(session_ids, attachment.session_id)) {
+      ended.push_back(attachment);
+    }
   }
-  const std::vector<const Attachment*> attachments = list_named_attachments(map, names);
-  std::vector<AttachmentId> ids;
-  for (const Attachment* attachment : attachments) {
-    if (is_interrupted(map, *attachment)) ids.push_back(attachment->id);
+  merge_marks(editor, std::move(ended));
+}
+
+void erase_attachments(MapEditor& editor, std::span<const AttachmentId> ids) {
+  for (const AttachmentId id : ids) {
+    if (editor.get_map().attachments->contains(id)) editor.erase_attachment(id);
   }
-  if (ids.empty() && !attachments.empty()) {
-    return make_error(EBUSY, "nothing was detached: an NBD client of {:?} is still connected; {}",
-                      get_client_name(map, *attachments.front()),
-                      describe_detachment(map, *attachments.front()));
-  }
-  for (const AttachmentId id : ids) editor.erase_attachment(id);
-  return {};
 }
 
 void disown_attachments(MapEditor& editor, HostId host_id) {
   std::vector<Attachment> disowned;
   for (const auto& [id, attachment] : *editor.get_map().attachments) {
-    if (attachment.host_id == host_id) disowned.emplace_back(attachment).host_id = kDeletedHostId;
+    if (attachment.host_id != host_id) continue;
+    disowned.emplace_back(attachment).host_id = kDeletedHostId;
+    disowned.back().host_deletion_version = editor.get_map().version;
   }
   for (const Attachment& attachment : disowned) editor.put_attachment(attachment);
 }

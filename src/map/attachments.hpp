@@ -1,68 +1,61 @@
-// The map's record of NBD connections. An NBD client names its volume only by the export name, and
-// repeats that name when it reconnects, so an attachment reserves the name for its volume.
+// The map's record of NBD connections. An NBD client names its volume only by the export name. When
+// it reconnects, it repeats that name and its unanswered writes, and looks like a new client.
+//
+// So a connection that ends without NBD_CMD_DISC leaves its attachment as an interruption mark. A
+// mark reserves the name for its volume, and its host is refused that name once it is outdated: by
+// a loss of the volume's data, or of the host's write access. Only an operator erases a mark.
 #pragma once
 
 #include <span>
 #include <string>
-#include <string_view>
 #include <vector>
 
 #include "map/map_editor.hpp"
 
 namespace symblock {
 
-// Attachment `id` has opened, and the writes of its predecessor are final. That one is erased if
-// its process has exited or returned. If its process is unknown, it is kept as dropped.
-struct Reconnection {
-  AttachmentId id = 0;
-  AttachmentId predecessor_id = 0;
-  bool has_process_exited = false;
-};
-
 // What has happened to one session's connections. An ID that is not the session's is ignored.
 struct AttachmentUpdate {
-  // Only id, volume_id, export_name, is_writable and the process are used. One is skipped if the
-  // host lacks that access, if the name is not the volume's for that host, or if it would exceed a
+  // Only id, volume_id, export_name, is_writable and protocol are used. One is skipped if the host
+  // lacks that access, if the name is not the volume's for that host, or if it would exceed a
   // limit.
   std::vector<Attachment> opened;
-  std::vector<Reconnection> reconnections;
-  std::vector<AttachmentId> closed_ids;       // The client has sent NBD_CMD_DISC, or has exited.
+  // Each has a pinned name and is about to write, so it supersedes that name's older attachments.
+  std::vector<AttachmentId> writing_ids;
+  std::vector<AttachmentId> closed_ids;       // The client has sent NBD_CMD_DISC.
   std::vector<AttachmentId> interrupted_ids;  // The connection has ended in any other way.
-  std::vector<AttachmentId>
-      orphaned_ids;  // The connection has outlived the process that opened it.
 };
 
-// Whether the connection has ended, and its client may reconnect.
+// Whether the attachment is a mark: its connection has ended, and its client may reconnect.
 bool is_interrupted(const ClusterMap& map, const Attachment& attachment);
-std::vector<const Attachment*> list_attachments(const ClusterMap& map, VolumeId volume_id);
-// Returns the attachments whose export name, or whose volume's name, is among `names`.
-std::vector<const Attachment*> list_named_attachments(const ClusterMap& map,
-                                                      std::span<const std::string> names);
-// Returns the host's name. For an administrator's client, returns the name of its server or, once
-// that session is closed, "administrator".
-std::string get_client_name(const ClusterMap& map, const Attachment& attachment);
-// Returns the interrupted attachments of which `attachment` may be the reconnection.
-std::vector<const Attachment*> list_predecessors(const ClusterMap& map,
-                                                 const Attachment& attachment);
+// Whether its export name is a pinned one (map/pinned_name.hpp). Such an attachment leaves no mark.
+bool is_pinned(const Attachment& attachment);
 
-constexpr bool is_process_known(const Attachment& attachment) {
-  return attachment.process_id != 0 && attachment.process_namespace != 0;
-}
-
-enum class ClientMatch : uint8_t { kDifferent, kPossible, kCertain };
-ClientMatch compare_clients(const Attachment& left, const Attachment& right);
-
-// Returns the map version in which the client is known to have first attached.
+// Returns the map version since which the client may have had the volume open.
 constexpr MapVersion get_open_version(const Attachment& attachment) {
   return attachment.first_version != 0 ? attachment.first_version : attachment.since_version;
 }
 
-// Returns the attachment with the oldest open version among `attachment` and those of the same
-// export and volume whose client may be the same.
-const Attachment& find_first_attachment(const ClusterMap& map, const Attachment& attachment);
+std::vector<const Attachment*> list_attachments(const ClusterMap& map, VolumeId volume_id);
+// Returns the attachments whose export name, or whose volume's name, is among `names`.
+std::vector<const Attachment*> list_named_attachments(const ClusterMap& map,
+                                                      std::span<const std::string> names);
+// Returns the attachments with plain names for which check_attachment refuses clients of `host`.
+std::vector<const Attachment*> list_outdated_attachments(const ClusterMap& map, const Host& host);
+// Returns the attachments that must be superseded before `attachment` writes.
+std::vector<const Attachment*> list_older_writers(const ClusterMap& map,
+                                                  const Attachment& attachment);
+
+// Returns the host's name. For an administrator's client, returns the name of its server or, once
+// that session is closed, "administrator".
+std::string get_client_name(const ClusterMap& map, const Attachment& attachment);
 // Returns the instruction by which an operator ends the attachment.
 std::string describe_detachment(const ClusterMap& map, const Attachment& attachment);
 
+// Returns the oldest open version among the attachments whose client may be that of `attachment`.
+// Fails with EACCES if one of them is outdated. An open attachment counts too, because its server
+// may not have noticed that it has ended. The volume must exist.
+Result<MapVersion> check_attachment(const ClusterMap& map, const Attachment& attachment);
 // Fails with EBUSY if an attachment reserves one of `names` for a volume other than `volume_id`.
 Result<void> check_names_unreserved(const ClusterMap& map, std::span<const std::string> names,
                                     VolumeId volume_id);
@@ -70,11 +63,11 @@ Result<void> check_names_unreserved(const ClusterMap& map, std::span<const std::
 // Fails with ESHUTDOWN if the session is closed.
 Result<void> update_attachments(MapEditor& editor, SessionId session_id,
                                 const AttachmentUpdate& update);
-// Erases the interrupted ones of list_named_attachments.
-// Fails with ENOENT if a name is neither a volume's nor an attachment's, and with EBUSY if the
-// names have attachments, but no interrupted one.
-Result<void> detach_interrupted_clients(MapEditor& editor, std::span<const std::string> names);
-// The host's clients may return as those of any host, so their attachments stay until a detach.
+// Call it once the sessions are closed. `session_ids` is sorted.
+void interrupt_attachments(MapEditor& editor, std::span<const SessionId> session_ids);
+// Marks merge into the one that ended last, so a delayed call erases no newer interruption.
+void erase_attachments(MapEditor& editor, std::span<const AttachmentId> ids);
+// The host's clients may return under any later grant, so their marks stay.
 void disown_attachments(MapEditor& editor, HostId host_id);
 
 }  // namespace symblock

@@ -141,6 +141,7 @@ void close_sessions(MapEditor& editor, const std::function<bool(const Session&)>
     if (predicate(session)) ids.push_back(id);
   }
   for (const SessionId id : ids) editor.erase_session(id);
+  interrupt_attachments(editor, ids);
 }
 
 }  // namespace symblock

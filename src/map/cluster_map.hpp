@@ -217,6 +217,12 @@ struct AcceptedPoolLosses {
   uint64_t volume_size = 0;      // At the last acceptance, or 0 if there was none.
 };
 
+// Refuses the delayed requests for the host's grant that were made before it.
+struct Revocation {
+  HostId host_id = 0;
+  MapVersion version = 0;
+};
+
 struct Volume {
   VolumeId id = 0;
   std::string name;
@@ -236,14 +242,14 @@ struct Volume {
   bool has_unreported_damage = false;
   MapVersion damage_version = 0;  // The map version that last recorded or reported such damage.
   MapVersion seal_version = 0;    // The map version that sealed it for its deletion, or 0.
-  // The last revocation of a grant of this volume.
-  HostId revoked_host_id = 0;
-  MapVersion revocation_version = 0;
+  HostId unused_revoked_host_id = 0;
+  MapVersion dropped_revocation_version = 0;  // `revocations` may lack those up to this version.
   // Its snapshots with a close_version up to this one have all their blocks in the pool.
   MapVersion durable_version = 0;
   // The pool drops the block versions that no snapshot of this map version needs.
   MapVersion prune_version = 0;
   AcceptedPoolLosses accepted_pool_losses;
+  std::vector<Revocation> revocations{};  // Those that a request can still precede, oldest first.
 };
 
 using SnapshotId = uint64_t;  // Starts at 1 and is never reused.
@@ -295,12 +301,10 @@ struct Grant {
 struct Host {
   HostId id = 0;
   std::string name;
-  MapVersion key_version = 0;  // The map version that issued its key.
-  bool is_fenced = false;      // It has no sessions, and can open none.
-  std::vector<Grant> grants;   // Ordered by volume.
-  // The map version that created it or last fenced it, or of a revocation that its volume no longer
-  // records.
-  MapVersion restriction_version = 0;
+  MapVersion key_version = 0;          // The map version that issued its key.
+  bool is_fenced = false;              // It has no sessions, and can open none.
+  std::vector<Grant> grants;           // Ordered by volume.
+  MapVersion restriction_version = 0;  // The map version that created it or last fenced it.
 
   [[nodiscard]] const Grant* find_grant(VolumeId volume_id) const;
 };
@@ -315,7 +319,9 @@ struct Session {
 
 using AttachmentId = uint64_t;  // Random.
 
-// An NBD connection, until its client cannot return (map/attachments.hpp).
+enum class AttachmentProtocol : uint8_t { kNbd };
+
+// A client's connection, or the mark of interrupted ones (map/attachments.hpp).
 struct Attachment {
   AttachmentId id = 0;
   SessionId session_id = 0;  // May be closed.
@@ -324,14 +330,15 @@ struct Attachment {
   std::string export_name;   // As the client sent it.
   bool is_writable = false;
   MapVersion since_version = 0;  // The map version that added it.
-  bool is_dropped =
-      false;  // The connection has ended without NBD_CMD_DISC, and its writes are final.
-  // A Unix socket's client, which is unknown if either is 0. The second identifies the machine and
-  // the PID namespace.
-  uint32_t process_id = 0;
-  uint64_t process_namespace = 0;
-  // If not 0, it has replaced an attachment of its process, which first attached in this version.
+  // The connection has ended without NBD_CMD_DISC, and its writes are final.
+  bool is_dropped = false;
+  uint32_t unused_process_id = 0;
+  uint64_t unused_process_namespace = 0;
+  // If not 0, the version of its pinned name, or of the oldest mark that was merged into it.
   MapVersion first_version = 0;
+  AttachmentProtocol protocol = AttachmentProtocol::kNbd;
+  bool is_superseded = false;  // A newer connection with its pinned name has begun to write.
+  MapVersion host_deletion_version = 0;  // 0 if the host exists, or an earlier release deleted it.
 };
 
 // The outcome of a recent admin request, which its retries get instead of being executed again.

@@ -57,19 +57,33 @@ Result<void> check_grant_count(const ClusterMap& map, const Host& changed_host) 
                     kMaxGrantCount);
 }
 
+// No request from before dropped_receipt_version is executed, so older revocations refuse nothing.
 void record_revocation(MapEditor& editor, HostId host_id, VolumeId volume_id) {
   const ClusterMap& map = editor.get_map();
   Volume volume = *map.find_volume(volume_id);
-  if (const Host* other = map.find_host(volume.revoked_host_id);
-      other != nullptr && other->id != host_id &&
-      other->restriction_version < volume.revocation_version) {
-    Host host = *other;
-    host.restriction_version = volume.revocation_version;
-    editor.put_host(host);
-  }
-  volume.revoked_host_id = host_id;
-  volume.revocation_version = map.version;
+  std::erase_if(volume.revocations, [&](const Revocation& revocation) {
+    return revocation.host_id == host_id ||
+           revocation.version <= map.settings.dropped_receipt_version;
+  });
+  volume.revocations.push_back({host_id, map.version});
   editor.put_volume(volume);
+}
+
+// While there are too many, reduces the revocations of the volume with the oldest to one version.
+void limit_revocation_count(MapEditor& editor) {
+  size_t count = 0;
+  std::set<std::pair<MapVersion, VolumeId>> newest_versions;
+  for (const auto& [id, volume] : *editor.get_map().volumes) {
+    count += volume.revocations.size();
+    if (!volume.revocations.empty()) newest_versions.emplace(volume.revocations.back().version, id);
+  }
+  for (const auto& [version, id] : newest_versions) {
+    if (count <= kMaxRevocationCount) break;
+    Volume volume = *editor.get_map().find_volume(id);
+    count -= std::exchange(volume.revocations, {}).size();
+    volume.dropped_revocation_version = version;
+    editor.put_volume(volume);
+  }
 }
 
 }  // namespace
@@ -85,6 +99,23 @@ Result<HostId> get_unfenced_host_id(const ClusterMap& map, std::string_view name
     if (host->is_fenced) return make_error(EACCES, "host {:?} is fenced", host->name);
     return host->id;
   });
+}
+
+// A library's queue does not record its volumes in the map.
+Result<void> check_host_detached(const ClusterMap& map, HostId host_id) {
+  const Host* host = map.find_host(host_id);
+  if (host == nullptr) return {};
+  for (const auto& [id, attachment] : *map.attachments) {
+    if (attachment.host_id != host_id || is_interrupted(map, attachment)) continue;
+    return make_error(EBUSY, "host {:?} has export {:?} attached", host->name,
+                      attachment.export_name);
+  }
+  for (const auto& [id, session] : *map.sessions) {
+    if (session.host_id != host_id || session.library_id == 0 || host->grants.empty()) continue;
+    return make_error(EBUSY, "host {:?} may have volumes attached in the process {:?}", host->name,
+                      session.owner_name);
+  }
+  return {};
 }
 
 Result<void> create_host(MapEditor& editor, const std::string& name) {
@@ -108,11 +139,15 @@ Result<void> rekey_host(MapEditor& editor, std::string_view name) {
   });
 }
 
-Result<void> delete_host(MapEditor& editor, std::string_view name) {
-  return get_host(editor.get_map(), name).map([&](const Host* host) {
-    close_host_sessions(editor, host->id);
-    disown_attachments(editor, host->id);
-    editor.erase_host(host->id);
+Result<void> delete_host(MapEditor& editor, std::string_view name, bool detaches_clients) {
+  return get_host(editor.get_map(), name).and_then([&](const Host* host) {
+    Result<void> result;
+    if (!detaches_clients) result = check_host_detached(editor.get_map(), host->id);
+    return result.map([&, id = host->id] {
+      close_host_sessions(editor, id);
+      disown_attachments(editor, id);
+      editor.erase_host(id);
+    });
   });
 }
 
@@ -125,21 +160,9 @@ Result<void> fence_host(MapEditor& editor, std::string_view name) {
   });
 }
 
-// An NBD client that reconnects repeats its writes from before the fence, so the grants of volumes
-// that another host can write count as new.
 Result<void> unfence_host(MapEditor& editor, std::string_view name) {
-  const ClusterMap& map = editor.get_map();
-  return edit_host(editor, name, [&](Host& host) {
-    if (!std::exchange(host.is_fenced, false)) return Result<void>();
-    std::set<VolumeId> shared_ids;
-    for (const auto& [id, other] : *map.hosts) {
-      for (const Grant& grant : other.grants) {
-        if (id != host.id && grant.is_writable) shared_ids.insert(grant.volume_id);
-      }
-    }
-    for (Grant& grant : host.grants) {
-      if (shared_ids.contains(grant.volume_id)) grant.min_open_version = map.version;
-    }
+  return edit_host(editor, name, [](Host& host) {
+    host.is_fenced = false;
     return Result<void>();
   });
 }
@@ -176,6 +199,7 @@ Result<void> revoke_volumes(MapEditor& editor, std::string_view host_name,
   return edit_host(editor, host_name, [&](Host& host) {
     return get_volume_ids(editor.get_map(), volume_names).map([&](const std::set<VolumeId>& ids) {
       for (const VolumeId id : ids) record_revocation(editor, host.id, id);
+      limit_revocation_count(editor);
       std::erase_if(host.grants, [&](const Grant& grant) { return ids.contains(grant.volume_id); });
     });
   });

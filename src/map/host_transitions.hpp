@@ -19,12 +19,15 @@ enum class GrantMode : uint8_t {
 Result<const Host*> get_host(const ClusterMap& map, std::string_view name);
 // Returns the host's ID, or 0 if `name` is empty. Fails if the host is unknown or fenced.
 Result<HostId> get_unfenced_host_id(const ClusterMap& map, std::string_view name);
+// Fails with EBUSY if the host has an NBD connection, or both a grant and a library's queue.
+Result<void> check_host_detached(const ClusterMap& map, HostId host_id);
 
 // The new host's key_version is the edited version.
 Result<void> create_host(MapEditor& editor, const std::string& name);
 // These three close the host's sessions.
 Result<void> rekey_host(MapEditor& editor, std::string_view name);
-Result<void> delete_host(MapEditor& editor, std::string_view name);
+// Without `detaches_clients`, it fails if check_host_detached does.
+Result<void> delete_host(MapEditor& editor, std::string_view name, bool detaches_clients);
 Result<void> fence_host(MapEditor& editor, std::string_view name);
 Result<void> unfence_host(MapEditor& editor, std::string_view name);
 

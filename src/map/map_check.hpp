@@ -20,6 +20,7 @@ inline constexpr size_t kMaxAttachmentCount = 16384;
 inline constexpr size_t kMaxHostAttachmentCount = 4096;
 inline constexpr size_t kMaxHostCount = 4096;
 inline constexpr size_t kMaxGrantCount = 65536;
+inline constexpr size_t kMaxRevocationCount = kMaxGrantCount;
 inline constexpr size_t kMaxNameSize = 128;
 inline constexpr size_t kMaxOwnerNameSize = 160;
 

@@ -119,13 +119,10 @@ bool NbdConnection::negotiate(ByteSpan& input) {
 
 void NbdConnection::start_attachment() {
   const Export& target = negotiation_.get_export();
-  const bool can_identify_process = context_.options.process_namespace != 0;
   volume_.emplace(context_.cluster, context_.metrics,
-                  AttachedVolume::Target{
-                      .export_name = target.name,
-                      .volume = target.volume,
-                      .is_writable = !target.is_read_only,
-                      .process_id = can_identify_process ? socket_->get_remote_process_id() : 0});
+                  AttachedVolume::Target{.export_name = target.name,
+                                         .volume = target.volume,
+                                         .is_writable = !target.is_read_only});
   is_attached_ = true;
 }
 
@@ -155,7 +152,6 @@ void NbdConnection::start_transmission(const Attachment& attachment, size_t unco
   if (is_rule_enabled("nbd.revoke_early_input")) {
     order->revoke_input(unconsumed_size + socket_->measure_undelivered_input());
   }
-  check_process();
   negotiation_.accept_export();
   const auto close_connection = [this](bool is_revoked) {
     if (is_revoked) {
@@ -168,11 +164,7 @@ void NbdConnection::start_transmission(const Attachment& attachment, size_t unco
   };
   transmission_.emplace(*socket_, target, attachment, *volume_, session, context_.pool,
                         context_.host_budget, order, close_connection);
-  if (target.is_read_only) {
-    session.attachments.record_reconnection(attachment.id, [](SessionId /*id*/) { return false; });
-  } else {
-    session.barrier_requester.start_barrier(attachment, order);
-  }
+  if (!target.is_read_only) session.barrier_requester.start_barrier(attachment, order);
 }
 
 void NbdConnection::end_attachment_if_closed() {
@@ -187,13 +179,6 @@ void NbdConnection::end_attachment() {
                              : AttachedVolume::CloseReason::kInterrupted);
 }
 
-// A client such as nbd-client passes its socket on, and another process may then reconnect for it.
-void NbdConnection::check_process() {
-  if (volume_->has_process_exited() && socket_->poll_peer_check() == PeerState::kOpen) {
-    volume_->record_orphan();
-  }
-}
-
 bool NbdConnection::transmit(ByteSpan& input) {
   const Transmission::Step step = transmission_->consume_input(input);
   if (step == Transmission::Step::kAbort) close();
@@ -203,7 +188,6 @@ bool NbdConnection::transmit(ByteSpan& input) {
 
 void NbdConnection::check_timeouts() {
   if (socket_ == nullptr) return end_attachment_if_closed();
-  if (transmission_) check_process();
   const Timestamp now = context_.reactor.get_time();
   if (!transmission_) {
     const bool is_denied = needs_map_ && context_.cluster.is_denied_since(handshake_start_time_);

@@ -63,7 +63,6 @@ class NbdConnection final : public WaitingHook, private StreamHandler {
 
   void start_attachment();
   void start_transmission(const Attachment& attachment, size_t unconsumed_size);
-  void check_process();
   void end_attachment_if_closed();
   void end_attachment();
 

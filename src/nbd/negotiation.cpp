@@ -7,6 +7,7 @@
 
 #include "base/byte_string.hpp"
 #include "frontend/export_lookup.hpp"
+#include "map/pinned_name.hpp"
 
 namespace symblock::nbd {
 namespace {
@@ -154,17 +155,24 @@ Negotiation::Step Negotiation::handle_info(ByteSpan data, const VolumeView& view
   const Result<const Volume*> lookup = find_export(view, *name);
   if (!lookup) return refuse_export(lookup.error());
   const Volume* volume = *lookup;
-  // NBD_OPT_GO must repeat the size of the NBD_OPT_INFO before it, even after a resize.
+  // NBD_OPT_GO must repeat the size and the flags of the NBD_OPT_INFO before it, or fail.
   const bool is_repeated =
       option_ == kOptionGo && volume->id == described_volume_id && *name == export_.name;
   const uint64_t size = is_repeated ? export_.volume.size : volume->size;
+  const bool was_read_only = export_.is_read_only;
   select_export(*name, *volume, view);
+  if (is_repeated && export_.is_read_only && !was_read_only) {
+    return refuse_export(
+        make_error(EACCES, "export {:?} has become read-only since NBD_OPT_INFO", *name).value());
+  }
   export_.volume.size = size;
+  if (is_repeated) export_.is_read_only = was_read_only;
   described_volume_id_ = volume->id;
 
   while (const auto request = consume_value<Uint16>(data)) {
     if (*request != kInfoName) continue;
-    send_reply(kReplyInfo, Uint16(kInfoName), as_byte_span(volume->name));
+    send_reply(kReplyInfo, Uint16(kInfoName),
+               as_byte_span(is_pinned_name(*name) ? export_.name : volume->name));
     break;
   }
   const BlockSizes sizes{kSectorSize, kBlockSize, kMaxPayloadSize};
@@ -212,9 +220,11 @@ void Negotiation::select_export(std::string_view name, const Volume& volume,
 
 ExportDescription Negotiation::describe_export() const {
   constexpr uint16_t kFlags = kExportHasFlags | kExportFlush | kExportFua | kExportTrim |
-                              kExportWriteZeroes | kExportMultiConnection | kExportFastZero;
+                              kExportWriteZeroes | kExportFastZero;
+  const bool has_one_writer = !export_.is_read_only && is_pinned_name(export_.name);
   return {export_.volume.size,
           static_cast<uint16_t>(kFlags | (export_.is_read_only ? kExportReadOnly : 0) |
+                                (has_one_writer ? 0 : kExportMultiConnection) |
                                 (export_.has_structured_replies ? kExportDontFragment : 0))};
 }
 

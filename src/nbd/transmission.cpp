@@ -92,6 +92,8 @@ Transmission::Step Transmission::consume_header(ByteSpan& input) {
 Transmission::Step Transmission::admit_request() {
   // A held write takes no memory, because the connections that it waits for may need it.
   if (is_write_held()) return Step::kBlocked;
+  if (is_mutation(header_.command) && check_result_ && !volume_.prepare_write())
+    return Step::kBlocked;
   const uint32_t size = check_result_ ? get_buffer_size(header_) : 0;
   account_.is_limited = !gate_.is_awaiting_disconnect();
   request_ = acquire_request(size);

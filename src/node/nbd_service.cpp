@@ -1,29 +1,11 @@
 #include "node/nbd_service.hpp"
 
 #include <spdlog/spdlog.h>
-#include <sys/stat.h>
-#include <sys/utsname.h>
-#include <unistd.h>
 
-#include <cerrno>
-
-#include "base/byte_string.hpp"
-#include "base/checksum.hpp"
 #include "io/endpoint_text.hpp"
 #include "node/loopback_user.hpp"
 
 namespace symblock {
-namespace {
-
-// Returns 0 if it is unknown. The initial PID namespace has the same inode after each boot.
-uint64_t identify_process_namespace() {
-  utsname machine{};
-  struct stat status{};
-  if (uname(&machine) != 0 || stat("/proc/self/ns/pid", &status) != 0) return 0;
-  return uint64_t{compute_checksum(as_byte_span(machine.nodename))} << 32 | status.st_ino;
-}
-
-}  // namespace
 
 Result<std::unique_ptr<NbdService>> NbdService::start(const ClusterConfig& config,
                                                       const NbdConfig& nbd, const std::string& name,
@@ -53,10 +35,6 @@ Result<std::unique_ptr<NbdService>> NbdService::start(FrontEndOptions options, c
                                                       MapStore& store) {
   options.check_loopback_client = [server = nbd.endpoint](const Endpoint& client) {
     return check_loopback_user(client, server);
-  };
-  options.process_namespace = identify_process_namespace();
-  options.has_process_exited = [](uint32_t process_id) {
-    return getpgid(static_cast<pid_t>(process_id)) < 0 && errno == ESRCH;
   };
   auto threads = start_thread_group("nbd", nbd.thread_count);
   if (!threads) return tl::unexpected(threads.error());

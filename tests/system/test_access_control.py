@@ -196,7 +196,7 @@ def test_agent_of_a_host_serves_its_grants_on_a_private_socket(cluster):
         cluster.run_command("host", "fence", "db-1")
         with pytest.raises(nbd.Error):
             disk.write(bytes(BLOCK_SIZE))
-        cluster.run_command("host", "unfence", "db-1")
+        cluster.run_command("host", "unfence", "db-1", "--detach")
         assert Disk(uri).read(MIB) == data
 
 
@@ -259,7 +259,7 @@ def test_nbd_clients_act_as_the_hosts_of_their_addresses(cluster, node_name):
     with pytest.raises(nbd.Error, match="policy"):
         connect_nbd(cluster, node_name, "127.0.1.1", "first")
     second.pwrite(data, 0)
-    cluster.run_command("host", "unfence", "db-1")
+    cluster.run_command("host", "unfence", "db-1", "--detach")
     assert connect_nbd(cluster, node_name, "127.0.1.1", "first").pread(BLOCK_SIZE, 0) == data
 
 

@@ -28,6 +28,6 @@ def test_a_restarted_agent_needs_no_session_change_per_volume(cluster):
         with run_agent(config_path, "--threads", "1") as get_uri:
             handles += [connect_and_write(get_uri(name)) for name in names]
             version_counts.append(cluster.get_status()["map_version"] - first_version)
-    # A reconnection takes two versions for its attachments, and a fence a third.
-    if version_counts[1] >= 2.5 * VOLUME_COUNT:
+    # A reconnection takes one version for its attachment, and a fence a second.
+    if version_counts[1] >= 1.5 * VOLUME_COUNT:
         pytest.fail(f"the restart took {version_counts[1]} map versions")

@@ -139,16 +139,10 @@ def test_recover_refuses_while_a_process_that_has_reconnected_is_attached(start_
         Disk(uri).read(BLOCK_SIZE)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="a reconnection is identical to another client's first connection")
-def test_client_that_has_reconnected_and_disconnected_connects_after_a_recovery(start_cluster):
-    with recover_after_a_reconnection(start_cluster) as (_, uri):
-        try:
-            disk = Disk(uri)
-        except nbd.Error as error:
-            assert "policy" in str(error)
-            pytest.fail("the export is refused until 'volume detach'")
-        disk.read(BLOCK_SIZE)
+def test_client_that_has_reconnected_and_disconnected_connects_by_a_pinned_name(start_cluster):
+    with recover_after_a_reconnection(start_cluster) as (cluster, uri):
+        pinned_name = cluster.run_query("volume", "attach", "disk")["export_name"]
+        assert len(Disk(uri.replace("///disk", f"///{pinned_name}")).read(MIB)) == MIB
 
 
 def test_process_whose_agent_was_down_cannot_reconnect_after_a_recovery(start_cluster):
@@ -164,8 +158,9 @@ def test_process_whose_agent_was_down_cannot_reconnect_after_a_recovery(start_cl
         for _ in range(2):
             with pytest.raises(nbd.Error, match="policy"):
                 Disk(get_uri("disk"))
-            run_tool("qemu-io", "--format=raw", "--cmd", "write 64k 4k", get_uri("disk"))
-        wait_until(lambda: "was accepted since" in read_agent_log(config_path), "the log line")
+            pinned_uri = get_uri(cluster.run_query("volume", "attach", "disk")["export_name"])
+            run_tool("qemu-io", "--format=raw", "--cmd", "write 64k 4k", pinned_uri)
+        wait_until(lambda: "before an accepted loss" in read_agent_log(config_path), "the log line")
         cluster.run_command("volume", "detach", "disk")
         assert Disk(get_uri("disk")).read(BLOCK_SIZE) != b"x" * BLOCK_SIZE
 

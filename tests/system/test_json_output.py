@@ -26,6 +26,7 @@ COMMAND_LINES = """
     volume set disk --policy write-through
     volume resize disk --size 2M
     volume locate disk 0
+    volume attach disk
     volume detach disk
     host create web --output {output}/web.toml
     host list

@@ -13,10 +13,12 @@ import pytest
 
 from harness import wait_until
 from harness.disk import Disk
-from host_agent import run_agent
+from host_agent import read_agent_log, run_agent
 from test_data_loss import lose_all_caches
 from volume_data import BLOCK_SIZE, LONG_DESTAGE_AGE, MIB, create_filled_volume, open_disk, run_tool
 
+HANDSHAKE = struct.pack(">I8sII4s", 3, b"IHAVEOPT", 1, 4, b"disk")
+HANDSHAKE_REPLY_SIZE = 18 + 10
 CONNECT_PROGRAM = "import socket, sys; socket.socket(fileno=0).connect(sys.argv[1])"
 PROXY_PROGRAM = """
 import select, socket, sys
@@ -38,8 +40,8 @@ os._exit(0)
 
 
 def exchange_handshake(client):
-    client.sendall(struct.pack(">I8sII4s", 3, b"IHAVEOPT", 1, 4, b"disk"))
-    assert len(client.recv(18 + 10, socket.MSG_WAITALL)) == 18 + 10
+    client.sendall(HANDSHAKE)
+    assert len(client.recv(HANDSHAKE_REPLY_SIZE, socket.MSG_WAITALL)) == HANDSHAKE_REPLY_SIZE
 
 
 def close_without_disconnect(client):
@@ -58,6 +60,11 @@ def run_crashing_client(uri):
 def reuse_name(cluster, expected_status=0):
     return cluster.run_command("volume", "create", "disk", "--size", MIB,
                                expected_status=expected_status)
+
+
+def wait_for_disconnection(cluster):
+    wait_until(lambda: not cluster.run_query("volume", "show", "disk")["attached_hosts"],
+               "the end of every connection")
 
 
 def assert_name_reserved_until_detach(cluster):
@@ -94,7 +101,7 @@ def test_running_unix_client_that_only_closes_keeps_its_name(cluster, connector)
 
 
 @pytest.mark.parametrize("does_agent_restart", [False, True])
-def test_exited_unix_client_releases_its_name(cluster, does_agent_restart):
+def test_exited_unix_client_keeps_its_name_until_one_detach(cluster, does_agent_restart):
     cluster.create_volume("disk", MIB)
     config_path = cluster.create_host("host", "disk")
     with contextlib.ExitStack() as agent:
@@ -104,9 +111,12 @@ def test_exited_unix_client_releases_its_name(cluster, does_agent_restart):
                 agent.close()
         if does_agent_restart:
             agent.enter_context(run_agent(config_path))
-            run_tool("qemu-io", "--format=raw", "--cmd", "write 0 4k", uri)
+        run_tool("qemu-io", "--format=raw", "--cmd", "write 0 4k", uri)
+        wait_for_disconnection(cluster)
         cluster.run_command("volume", "rename", "disk", "old")
-        wait_until(lambda: reuse_name(cluster, None).returncode == 0, "the name to be released")
+        reuse_name(cluster, expected_status=1)
+        assert len(cluster.run_query("volume", "detach", "disk")["marks"]) == 1
+        reuse_name(cluster)
 
 
 def test_second_client_of_a_process_leaves_the_name_of_the_first_reserved(cluster):
@@ -123,20 +133,18 @@ def test_second_client_of_a_process_leaves_the_name_of_the_first_reserved(cluste
         assert_name_reserved_until_detach(cluster)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="a reconnection is identical to another client's first connection")
-def test_disconnection_of_a_client_that_has_reconnected_releases_its_name(cluster):
+def test_disconnection_of_a_client_that_has_reconnected_by_a_pinned_name_leaves_nothing(cluster):
     cluster.create_volume("disk", MIB)
     config_path = cluster.create_host("host", "disk")
+    pinned_name = cluster.run_command("volume", "attach", "disk").stdout.strip()
     with run_agent(config_path) as get_uri:
-        disk = Disk(get_uri("disk"))
+        disk = Disk(get_uri(pinned_name))
     with run_agent(config_path) as get_uri:
-        disk = Disk(get_uri("disk"))
+        disk = Disk(get_uri(pinned_name))
         disk.write(b"x" * BLOCK_SIZE)
         disk.handle.shutdown()
         cluster.run_command("volume", "rename", "disk", "old")
-        if reuse_name(cluster, None).returncode != 0:
-            pytest.fail("the name stays reserved until the process exits")
+        reuse_name(cluster)
 
 
 @contextlib.contextmanager
@@ -152,8 +160,6 @@ def run_proxy(config_path):
             proxy.kill()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="the exit of a proxy is identical to that of a client")
 def test_client_of_an_exited_proxy_cannot_reconnect_after_a_recovery(start_cluster):
     cluster = start_cluster(destage_age=LONG_DESTAGE_AGE)
     create_filled_volume(cluster, "disk", 4 * MIB)
@@ -163,15 +169,12 @@ def test_client_of_an_exited_proxy_cannot_reconnect_after_a_recovery(start_clust
     lose_all_caches(cluster)
     cluster.run_command("recover", "--all", "--accept-data-loss")
     with run_agent(config_path), run_proxy(config_path) as client:
-        # After a refusal, the handshake's reply is incomplete at the receive timeout.
-        client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("ll", 10, 0))
-        with contextlib.suppress(AssertionError):
-            exchange_handshake(client)
-            pytest.fail("the client has reconnected without noticing the loss")
+        client.sendall(HANDSHAKE)
+        wait_until(lambda: "accepted loss" in read_agent_log(config_path), "the refusal")
+        client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("ll", 2, 0))
+        assert len(client.recv(HANDSHAKE_REPLY_SIZE, socket.MSG_WAITALL)) < HANDSHAKE_REPLY_SIZE
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="the exit of a proxy is identical to that of a client")
 def test_client_keeps_its_name_through_the_exit_of_its_proxy(cluster):
     cluster.create_volume("disk", MIB)
     config_path = cluster.create_host("host", "disk")
@@ -182,6 +185,8 @@ def test_client_keeps_its_name_through_the_exit_of_its_proxy(cluster):
         with contextlib.suppress(TimeoutError):
             wait_until(lambda: reuse_name(cluster, None).returncode == 0, "the name", 5)
             pytest.fail("the name of a client that may reconnect was released")
+        cluster.run_command("volume", "detach", "disk")
+        reuse_name(cluster)
 
 
 def test_detach_names_the_session_of_a_dead_agent(cluster):

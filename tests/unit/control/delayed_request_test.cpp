@@ -176,23 +176,25 @@ TEST_F(DelayedRequestTest, NodeResumptionKeepsANewerDrain) {
 }
 
 TEST_F(DelayedRequestTest, DetachmentKeepsANewerAttachment) {
-  constexpr AttachmentId kAttachmentId = 7;
   const SessionId session_id =
       run_request({.operation = kOpenSessions, .name = "owner", .count = 1}).value().first_id;
-  AdminRequest update{.operation = kUpdateAttachments, .ids = {session_id}};
-  update.attachments.opened = {{.id = kAttachmentId,
-                                .volume_id = get_map().find_volume("disk")->id,
-                                .export_name = "disk",
-                                .is_writable = true}};
-  update.attachments.interrupted_ids = {kAttachmentId};
-  commit_request(update);
-  ASSERT_NE(get_map().find_attachment(kAttachmentId), nullptr);
-  commit_request(make_request(kDetachClients));
-  ASSERT_EQ(get_map().find_attachment(kAttachmentId), nullptr);
+  const auto make_interruption = [&](AttachmentId id) {
+    AdminRequest update{.operation = kUpdateAttachments, .ids = {session_id}};
+    update.attachments.opened = {{.id = id,
+                                  .volume_id = get_map().find_volume("disk")->id,
+                                  .export_name = "disk",
+                                  .is_writable = true}};
+    update.attachments.interrupted_ids = {id};
+    return update;
+  };
+  commit_request(make_interruption(7));
+  ASSERT_NE(get_map().find_attachment(7), nullptr);
+  commit_request({.operation = kDetachClients, .ids = {7}});
+  ASSERT_TRUE(get_map().attachments->empty());
 
-  run_delayed_request(make_request(kDetachClients), {update});
-  const bool is_attached = get_map().find_attachment(kAttachmentId) != nullptr;
-  EXPECT_TRUE(is_attached);
+  commit_request(make_interruption(8));
+  run_delayed_request({.operation = kDetachClients, .ids = {8}}, {make_interruption(9)});
+  EXPECT_NE(get_map().find_attachment(9), nullptr);
 }
 
 TEST_F(DelayedRequestTest, GrantIgnoresANewerRevocationOfAnotherVolume) {
@@ -211,7 +213,6 @@ TEST_F(DelayedRequestTest, GrantKeepsANewerRevocationThatAnotherHostsHasFollowed
             ESTALE);
 }
 
-// Expected to fail: the second revocation turns the first into a restriction of the whole host.
 TEST_F(DelayedRequestTest, GrantIgnoresNewerRevocationsOfAnotherVolumeFromTwoHosts) {
   ASSERT_TRUE(run_request({.operation = kCreateVolumes, .names = {"other"}, .size = kBlockSize}));
   ASSERT_TRUE(run_request({.operation = kCreateHost, .host_name = "peer"}));
@@ -219,7 +220,7 @@ TEST_F(DelayedRequestTest, GrantIgnoresNewerRevocationsOfAnotherVolumeFromTwoHos
       run_delayed_request(make_request(kGrantVolumes),
                           {{.operation = kRevokeVolumes, .names = {"other"}, .host_name = "host"},
                            {.operation = kRevokeVolumes, .names = {"other"}, .host_name = "peer"}});
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(error_code, ESTALE), "error_code");
+  EXPECT_EQ(error_code, 0);
   EXPECT_TRUE(run_request(make_request(kGrantVolumes)));
 }
 

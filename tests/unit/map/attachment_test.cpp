@@ -1,6 +1,8 @@
+#include "base/test_hooks.hpp"
 #include "map/attachments.hpp"
 #include "map/catalog_transitions.hpp"
 #include "map/host_transitions.hpp"
+#include "map/pinned_name.hpp"
 #include "unit/map/map_builder.hpp"
 
 namespace symblock {
@@ -25,12 +27,61 @@ class AttachmentTest : public testing::Test, public MapBuilder {
     return {.id = id, .volume_id = 1, .export_name = "disk", .is_writable = is_writable};
   }
 
-  static Attachment make_process_attachment(AttachmentId id, uint32_t process_id,
-                                            bool is_writable = true) {
-    Attachment attachment = make_attachment(id, is_writable);
-    attachment.process_id = process_id;
-    attachment.process_namespace = 1;
+  // Opens `attachment`, and returns the error code of its check. A refused one is closed again.
+  int open_attachment(const Attachment& attachment) {
+    EXPECT_EQ(apply_update({.opened = {attachment}}), 0);
+    const int code =
+        get_error_code(check_attachment(get_map(), *get_map().find_attachment(attachment.id)));
+    if (code != 0) apply_update({.closed_ids = {attachment.id}});
+    return code;
+  }
+
+  Attachment make_pinned_attachment(AttachmentId id, MapVersion version) {
+    Attachment attachment = make_attachment(id);
+    attachment.export_name = format_pinned_name(*get_map().find_volume(1), version);
     return attachment;
+  }
+
+  void erase_marks() {
+    commit([](MapEditor& editor) {
+      std::vector<AttachmentId> ids;
+      for (const auto& [id, attachment] : *editor.get_map().attachments) ids.push_back(id);
+      erase_attachments(editor, ids);
+    });
+  }
+
+  void grant_disk(std::string_view host_name, GrantMode mode = GrantMode::kExclusive) {
+    EXPECT_EQ(apply_transition(grant_volumes, host_name, Names{"disk"}, mode), 0);
+  }
+
+  // Each ends the write access of "host", and gives it back.
+  std::vector<std::function<void()>> list_access_gaps() {
+    return {[this] {
+              EXPECT_EQ(apply_transition(fence_host, "host"), 0);
+              EXPECT_EQ(apply_transition(unfence_host, "host"), 0);
+            },
+            [this] { EXPECT_EQ(apply_transition(rekey_host, "host"), 0); },
+            [this] {
+              EXPECT_EQ(apply_transition(revoke_volumes, "host", Names{"disk"}), 0);
+              grant_disk("host");
+            },
+            [this] {
+              grant_disk("host", GrantMode::kReadOnly);
+              grant_disk("host");
+            },
+            [this] {
+              EXPECT_EQ(apply_transition(delete_host, "host", true), 0);
+              EXPECT_EQ(apply_transition(create_host, "host"), 0);
+              grant_disk("host");
+            }};
+  }
+
+  void record_accepted_loss() {
+    commit([](MapEditor& editor) {
+      Volume volume = *editor.get_map().find_volume(1);
+      volume.recovery_version = editor.get_map().version;
+      editor.put_volume(volume);
+    });
   }
 
   // Returns the error code of `transition`.
@@ -48,10 +99,10 @@ class AttachmentTest : public testing::Test, public MapBuilder {
     return apply_transition(create_volumes, Names{"disk"}, kExtentSize, WritePolicy{});
   }
 
-  void restart_agent() {
-    commit([this](MapEditor& editor) {
+  void restart_agent(const std::string& host_name = "host") {
+    commit([&](MapEditor& editor) {
       close_sessions(editor, [](const Session& /*session*/) { return true; });
-      session_id = open_sessions(editor, "host", 0, 1, "host").value();
+      session_id = open_sessions(editor, host_name, 0, 1, host_name).value();
     });
   }
 
@@ -69,48 +120,146 @@ TEST_F(AttachmentTest, NameIsReservedForItsVolumeUntilTheClientCloses) {
   EXPECT_EQ(create_disk(), 0);
 }
 
-TEST_F(AttachmentTest, DetachErasesOnlyInterruptedAttachments) {
+TEST_F(AttachmentTest, MarkReservesItsNameUntilItIsErased) {
   EXPECT_EQ(apply_transition(delete_volumes, Names{"disk"}), 0);
-  EXPECT_EQ(apply_transition(detach_interrupted_clients, Names{"disk"}), EBUSY);
   restart_agent();
-  EXPECT_EQ(apply_transition(detach_interrupted_clients, Names{"disk", "missing"}), ENOENT);
   EXPECT_EQ(create_disk(), EBUSY);
-  EXPECT_EQ(apply_transition(detach_interrupted_clients, Names{"disk"}), 0);
+  erase_marks();
   EXPECT_EQ(create_disk(), 0);
 }
 
-TEST_F(AttachmentTest, ReconnectionReplacesOneInterruptedAttachment) {
-  EXPECT_EQ(apply_update({.opened = {make_process_attachment(2, 9), make_process_attachment(3, 9)},
-                          .closed_ids = {1},
-                          .interrupted_ids = {2, 3}}),
-            0);
-  const MapVersion first_version = get_map().version;
-  EXPECT_EQ(
-      apply_update({.opened = {make_process_attachment(4, 9), make_process_attachment(5, 9, false),
-                               make_process_attachment(6, 10)},
-                    .reconnections = {{4, 2}, {4, 3}, {5, 3}, {6, 3}}}),
-      0);
-  EXPECT_FALSE(get_map().attachments->contains(2));
-  EXPECT_TRUE(get_map().attachments->contains(3));
-  EXPECT_EQ(get_open_version(*get_map().find_attachment(4)), first_version);
-}
-
-TEST_F(AttachmentTest, UnknownClientsLeaveOneAttachmentWithTheOldestVersion) {
+TEST_F(AttachmentTest, MarksMergeIntoTheLastOneWithTheOldestVersion) {
   const MapVersion first_version = get_map().find_attachment(1)->since_version;
-  for (AttachmentId id = 2; id < 6; ++id) {
+  for (AttachmentId id = 2; id < 100; ++id) {
+    EXPECT_EQ(open_attachment(make_attachment(id)), 0);
     restart_agent();
-    EXPECT_EQ(apply_update({.opened = {make_attachment(id)}, .reconnections = {{id, id - 1}}}), 0);
+    ASSERT_EQ(get_map().attachments->size(), 1U);
+    EXPECT_EQ(get_open_version(get_map().attachments->begin()->second), first_version);
   }
-  EXPECT_EQ(apply_update({.interrupted_ids = {5}}), 0);
-  ASSERT_EQ(get_map().attachments->size(), 1U);
-  EXPECT_EQ(get_open_version(get_map().attachments->begin()->second), first_version);
+  for (AttachmentId id = 100; id < 200; ++id) {
+    EXPECT_EQ(apply_update({.opened = {make_attachment(id)}, .interrupted_ids = {id}}), 0);
+  }
+  EXPECT_EQ(get_map().attachments->size(), 2U);
+  EXPECT_TRUE(get_map().attachments->contains(199));
 }
 
-TEST_F(AttachmentTest, ProcessOfAnotherNamespaceMayBeTheSameClient) {
-  Attachment other = make_process_attachment(3, 10);
-  EXPECT_EQ(compare_clients(make_process_attachment(2, 9), other), ClientMatch::kDifferent);
-  ++other.process_namespace;
-  EXPECT_EQ(compare_clients(make_process_attachment(2, 9), other), ClientMatch::kPossible);
+TEST_F(AttachmentTest, DisconnectionErasesOnlyItsOwnAttachment) {
+  restart_agent();
+  EXPECT_EQ(apply_update({.opened = {make_attachment(2)}, .closed_ids = {2}}), 0);
+  ASSERT_EQ(get_map().attachments->size(), 1U);
+  EXPECT_TRUE(get_map().attachments->contains(1));
+}
+
+TEST_F(AttachmentTest, MarkFromBeforeAGapInWriteAccessRefusesWriters) {
+  AttachmentId id = 1;
+  for (const auto& interrupt_access : list_access_gaps()) {
+    interrupt_access();
+    restart_agent();
+    EXPECT_EQ(open_attachment(make_attachment(++id)), EACCES);
+    EXPECT_EQ(list_outdated_attachments(get_map(), *get_map().find_host("host")).size(), 1U);
+    EXPECT_EQ(open_attachment(make_attachment(++id, false)), 0);
+    erase_marks();
+    EXPECT_EQ(open_attachment(make_attachment(++id)), 0);
+  }
+}
+
+TEST_F(AttachmentTest, MarkRefusesNoWriterWithoutTheRule) {
+  EXPECT_EQ(apply_transition(rekey_host, "host"), 0);
+  restart_agent();
+  test_hooks.disabled_rule = "map.refuse_outdated_writers";
+  EXPECT_EQ(open_attachment(make_attachment(2)), 0);
+  test_hooks.disabled_rule = {};
+}
+
+TEST_F(AttachmentTest, ConnectionThatItsServerTakesForOpenRefusesLikeAMark) {
+  EXPECT_EQ(apply_transition(revoke_volumes, "host", Names{"disk"}), 0);
+  grant_disk("host");
+  EXPECT_EQ(open_attachment(make_attachment(2)), EACCES);
+  EXPECT_EQ(apply_update({.closed_ids = {1}}), 0);
+  EXPECT_EQ(open_attachment(make_attachment(3)), 0);
+}
+
+TEST_F(AttachmentTest, MarkOfAReaderRefusesOnlyAfterALoss) {
+  EXPECT_EQ(apply_update({.opened = {make_attachment(2, false)}, .closed_ids = {1}}), 0);
+  EXPECT_EQ(apply_transition(rekey_host, "host"), 0);
+  restart_agent();
+  EXPECT_EQ(open_attachment(make_attachment(3)), 0);
+  EXPECT_EQ(apply_update({.closed_ids = {3}}), 0);
+  record_accepted_loss();
+  EXPECT_EQ(open_attachment(make_attachment(4, false)), EACCES);
+}
+
+TEST_F(AttachmentTest, MarkRefusesNoOtherHostEvenAfterItsHostIsDeleted) {
+  EXPECT_EQ(apply_transition(fence_host, "host"), 0);
+  EXPECT_EQ(apply_transition(create_host, "standby"), 0);
+  grant_disk("standby", GrantMode::kShared);
+  restart_agent("standby");
+  EXPECT_EQ(open_attachment(make_attachment(2)), 0);
+  EXPECT_EQ(apply_transition(delete_host, "host", false), 0);
+  restart_agent("standby");
+  EXPECT_EQ(open_attachment(make_attachment(3)), 0);
+}
+
+// Release 0.3.0 did not renew a grant at a fence, and let a reconnection replace its predecessor.
+TEST_F(AttachmentTest, StoredAttachmentOfAKnownProcessIsAMark) {
+  const MapVersion first_version = get_map().version;
+  EXPECT_EQ(apply_transition(fence_host, "host"), 0);
+  EXPECT_EQ(apply_transition(unfence_host, "host"), 0);
+  commit([&](MapEditor& editor) {
+    Attachment stored = *editor.get_map().find_attachment(1);
+    stored.since_version = editor.get_map().version;
+    stored.unused_process_id = 9;
+    stored.unused_process_namespace = 1;
+    stored.first_version = first_version;
+    editor.put_attachment(stored);
+  });
+  restart_agent();
+  EXPECT_EQ(open_attachment(make_attachment(2)), EACCES);
+}
+
+TEST_F(AttachmentTest, HostWithAConnectionIsDeletedOnlyByForce) {
+  EXPECT_EQ(apply_transition(delete_host, "host", false), EBUSY);
+  EXPECT_EQ(apply_update({.interrupted_ids = {1}}), 0);
+  EXPECT_EQ(apply_transition(delete_host, "host", false), 0);
+}
+
+TEST_F(AttachmentTest, PinnedNameEndsWithAnyGapInWriteAccessOrALoss) {
+  AttachmentId id = 1;
+  std::vector<std::function<void()>> events = list_access_gaps();
+  events.emplace_back([this] { record_accepted_loss(); });
+  for (const auto& outdate_name : events) {
+    const MapVersion version = get_map().version;
+    EXPECT_EQ(open_attachment(make_pinned_attachment(++id, version)), 0);
+    restart_agent();
+    EXPECT_EQ(open_attachment(make_pinned_attachment(++id, version)), 0);
+    outdate_name();
+    restart_agent();
+    EXPECT_EQ(open_attachment(make_pinned_attachment(++id, version)), EACCES);
+    EXPECT_EQ(get_map().attachments->size(), 1U);
+  }
+}
+
+TEST_F(AttachmentTest, FirstWriteSupersedesOnlyOlderConnectionsOfItsPinnedName) {
+  const MapVersion version = get_map().version;
+  EXPECT_EQ(open_attachment(make_pinned_attachment(2, version)), 0);
+  EXPECT_EQ(open_attachment(make_pinned_attachment(3, version + 1)), 0);
+  EXPECT_EQ(apply_update({.opened = {make_pinned_attachment(4, version),
+                                     make_pinned_attachment(5, version)}}),
+            0);
+  EXPECT_EQ(open_attachment(make_pinned_attachment(6, version)), 0);
+  EXPECT_EQ(apply_update({.writing_ids = {4, 5, 2, 1}}), 0);
+  for (const auto& [id, attachment] : *get_map().attachments) {
+    EXPECT_EQ(attachment.is_superseded, id == 2 || id == 5) << id;
+  }
+}
+
+TEST_F(AttachmentTest, OnlyTheCanonicalFormIsAPinnedName) {
+  EXPECT_TRUE(parse_pinned_name(get_map(), "a.b~1.2"));
+  for (const char* name :
+       {"disk", "disk~", "disk~1", "disk~1.", "~1.2", "disk~1.0", "disk~01.2", "disk~+1.2",
+        "disk~1.2 ", "disk~1.2.3", "disk~1.2~1.2", "disk~1.999", "disk~1.4294967298", "a b~1.2"}) {
+    EXPECT_FALSE(parse_pinned_name(get_map(), name)) << name;
+  }
 }
 
 TEST_F(AttachmentTest, SessionChangesOnlyItsOwnAttachmentsOfGrantedVolumes) {
@@ -152,12 +301,11 @@ TEST_F(AttachmentTest, HostCannotExceedItsLimit) {
 }
 
 TEST_F(AttachmentTest, ClientOfADeletedHostMayReturnAsAnotherHosts) {
-  EXPECT_EQ(apply_transition(delete_host, "host"), 0);
-  EXPECT_EQ(apply_transition(create_host, "host"), 0);
-  EXPECT_EQ(apply_transition(grant_volumes, "host", Names{"disk"}, GrantMode::kExclusive), 0);
-  restart_agent();
-  EXPECT_EQ(apply_update({.opened = {make_attachment(2)}}), 0);
-  EXPECT_EQ(find_first_attachment(get_map(), *get_map().find_attachment(2)).id, 1U);
+  EXPECT_EQ(apply_transition(delete_host, "host", true), 0);
+  EXPECT_EQ(apply_transition(create_host, "renamed"), 0);
+  grant_disk("renamed");
+  restart_agent("renamed");
+  EXPECT_EQ(open_attachment(make_attachment(2)), EACCES);
 }
 
 }  // namespace

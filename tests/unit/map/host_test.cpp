@@ -80,6 +80,24 @@ TEST_F(HostTest, GrantsAllVolumesOrNone) {
   EXPECT_TRUE(VolumeView(get_map(), "absent").list_volumes().empty());
 }
 
+TEST_F(HostTest, RevocationsBeyondTheLimitAreReducedToAVersion) {
+  const std::vector<std::string> names = list_volume_names(0, kHostCount);
+  for (size_t index = 0; index <= kMaxRevocationCount / names.size(); ++index) {
+    EXPECT_EQ(get_map().find_volume(1)->dropped_revocation_version, 0U);
+    commit([&](MapEditor& editor) {
+      EXPECT_TRUE(revoke_volumes(editor, get_host_name(index), names));
+    });
+  }
+  size_t count = 0;
+  for (const auto& [id, volume] : *get_map().volumes) {
+    count += volume.revocations.size();
+    EXPECT_EQ(volume.dropped_revocation_version,
+              volume.revocations.empty() ? get_map().version : 0);
+  }
+  EXPECT_LE(count, kMaxRevocationCount);
+  EXPECT_GT(count, kMaxRevocationCount - kHostCount);
+}
+
 TEST_F(HostTest, RefusesGrantsBeyondTheLimit) {
   const std::vector<std::string> names = list_volume_names(0, kHostCount);
   const size_t full_host_count = kMaxGrantCount / names.size() - 1;

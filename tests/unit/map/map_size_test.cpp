@@ -30,18 +30,23 @@ size_t request_all_splits(MapEditor& editor) {
 
 void fill_tables(MapEditor& editor) {
   const auto make_name = [](size_t id) { return fmt::format("{:0{}}", id, kMaxNameSize); };
+  const std::vector<Revocation> revocations(kMaxRevocationCount / kMaxVolumeCount + 1,
+                                            {kLarge, kLarge});
   for (uint32_t index = 0; index < kMaxVolumeCount; ++index) {
-    editor.put_volume({kLarge + index, make_name(index), kHuge, WritePolicy::kWriteBack, kLarge,
-                       DirtyMark::kSet, kLarge, kLarge, kLarge, kLarge, kLarge, true, kLarge,
-                       kLarge, kLarge, kLarge});
+    editor.put_volume({kLarge + index, make_name(index), kHuge,           WritePolicy::kWriteBack,
+                       kLarge,         DirtyMark::kSet,  kLarge,          kLarge,
+                       kLarge,         kLarge,           kLarge,          true,
+                       kLarge,         kLarge,           kLarge,          kLarge,
+                       kLarge,         kLarge,           {kLarge, kHuge}, revocations});
   }
   for (uint32_t index = 0; index < kMaxSessionCount; ++index) {
     editor.put_session(
         {kHuge + index, std::string(kMaxOwnerNameSize, 'x'), kShard.node, kLarge, kLarge});
   }
   for (uint32_t index = 0; index < kMaxAttachmentCount; ++index) {
-    editor.put_attachment({kHuge + index, kHuge, kLarge, kLarge, make_name(index), true, kLarge,
-                           true, kLarge, kHuge, kLarge});
+    editor.put_attachment({kHuge + index, kHuge, kLarge, kLarge,
+                           fmt::format("{0}~{1}.{1}", make_name(index), kLarge), true, kLarge, true,
+                           kLarge, kHuge, kLarge, AttachmentProtocol::kNbd, true, kLarge});
   }
   const std::vector<Grant> grants(kMaxGrantCount / kMaxHostCount, {kLarge, true, kLarge, kLarge});
   for (uint32_t index = 0; index < kMaxHostCount; ++index) {

@@ -120,6 +120,30 @@ TEST_F(NegotiationTest, FindsVolumesThatWereNotAnnounced) {
   EXPECT_EQ(client.exchange_go("third").back().type, kReplyAck);
 }
 
+TEST_F(NegotiationTest, GoRepeatsTheFlagsOfInfoOrFails) {
+  const std::vector<std::string> names{"volume"};
+  const auto grant_volume = [&](GrantMode mode) {
+    cluster.edit_map(
+        [&](MapEditor& editor) { EXPECT_TRUE(grant_volumes(editor, "host", names, mode)); });
+  };
+  cluster.edit_map([](MapEditor& editor) { EXPECT_TRUE(create_host(editor, "host")); });
+  options.client_hosts = {{"127.0.0.1", "host"}};
+  const std::string request = encode_string("volume") + encode_text(Uint16(0));
+  RawClient& client = start_negotiation();
+  grant_volume(GrantMode::kShared);
+  EXPECT_EQ(client.exchange_option(kOptionInfo, request).back().type, kReplyAck);
+  grant_volume(GrantMode::kReadOnly);
+  EXPECT_THAT(client.exchange_go("volume"),
+              ElementsAre(FieldsAre(kReplyPolicy, HasSubstr("read-only"))));
+
+  const std::vector<OptionReply> info_replies = client.exchange_option(kOptionInfo, request);
+  grant_volume(GrantMode::kShared);
+  const std::vector<OptionReply> go_replies = client.exchange_go("volume");
+  ASSERT_EQ(go_replies.back().type, kReplyAck);
+  EXPECT_TRUE(
+      std::ranges::equal(info_replies, go_replies, {}, &OptionReply::data, &OptionReply::data));
+}
+
 TEST_F(NegotiationTest, GoAcceptsTheNewNameOfADescribedVolume) {
   RawClient& client = start_negotiation();
   client.exchange_option(kOptionInfo, encode_string("volume") + encode_text(Uint16(0)));

@@ -1,0 +1,55 @@
+#include "cli/attachment_commands.hpp"
+
+#include <algorithm>
+
+namespace symblock {
+namespace {
+
+void add_attach_command(CLI::App& noun, CommandOptions& client) {
+  const auto name = std::make_shared<std::string>();
+  const auto print_pinned_name = [name, &client](ClusterConnection& connection) {
+    const std::string export_name = issue_pinned_name(connection, *name);
+    if (client.is_json) return print_json({{"name", *name}, {"export_name", export_name}});
+    fmt::print("{}\n", export_name);
+  };
+  add_client_command(noun, "attach", "Print a pinned export name for one NBD client", client,
+                     print_pinned_name)
+      .add_option("NAME", *name, "The volume")
+      ->required();
+}
+
+void add_detach_command(CLI::App& noun, CommandOptions& client) {
+  const auto names = std::make_shared<std::vector<std::string>>();
+  const auto detach_clients = [names, &client](ClusterConnection& connection) {
+    const MarkList marks = detach_names(connection, *names);
+    if (!client.is_json) return;
+    print_json({{"map_version", connection.get_map()->version}, {"marks", describe_marks(marks)}});
+  };
+  add_client_command(noun, "detach",
+                     "Erase the marks of NBD clients that were interrupted and have been stopped",
+                     client, detach_clients)
+      .add_option("NAME", *names, "The volumes, or the names that the clients used")
+      ->required();
+}
+
+}  // namespace
+
+void add_attachment_commands(CLI::App& noun, CommandOptions& client) {
+  add_attach_command(noun, client);
+  add_detach_command(noun, client);
+}
+
+void print_marks(const MarkList& marks) {
+  for (const InterruptionMark& mark : marks) {
+    print_message(fmt::format("{} mark: export {:?}, host {:?}, opened in map version {}{}",
+                              mark.is_erased ? "Erased" : "Remaining", mark.export_name,
+                              mark.host_name, mark.open_version,
+                              mark.is_connected ? ", still connected" : ""));
+  }
+  if (std::ranges::all_of(marks, &InterruptionMark::is_erased)) return;
+  print_warning(
+      "an export with a remaining mark is refused to that client's host, because the client may "
+      "reconnect; stop it, and run 'symblock volume detach EXPORT'");
+}
+
+}  // namespace symblock

@@ -1,0 +1,94 @@
+#include "management/host_operations.hpp"
+
+#include <set>
+
+#include "management/attached_hosts.hpp"
+#include "management/command_error.hpp"
+#include "map/map_check.hpp"
+
+namespace symblock {
+namespace {
+
+// `request` has succeeded. If it names volumes, only their marks count.
+MarkList list_refusing_marks(const ClusterMap& map, const AdminRequest& request) {
+  const Host* host = map.find_host(request.host_name);
+  if (host == nullptr) return {};
+  const std::set<std::string_view> names(request.names.begin(), request.names.end());
+  std::vector<const Attachment*> attachments = list_outdated_attachments(map, *host);
+  std::erase_if(attachments, [&](const Attachment* attachment) {
+    return !names.empty() && !names.contains(map.find_volume(attachment->volume_id)->name);
+  });
+  return list_marks(map, attachments);
+}
+
+// A fenced host's processes keep reporting the volumes that they can no longer reach.
+Result<void> check_host_handles(ClusterConnection& connection, const std::string& host_name) {
+  const HostReports reports = fetch_host_reports(connection);
+  const MapPointer map = connection.get_map();
+  const Host* host = map->find_host(host_name);
+  if (host == nullptr || host->is_fenced) return {};
+  for (const auto& [id, hosts] : reports.attached_hosts) {
+    if (!hosts.names.contains(host_name) || host->find_grant(id) == nullptr) continue;
+    return make_error(EBUSY, "host {:?} has volume {:?} attached", host_name,
+                      map->find_volume(id)->name);
+  }
+  return {};
+}
+
+}  // namespace
+
+MarkList give_host_access(ClusterConnection& connection, const AdminRequest& request) {
+  MarkList marks = list_refusing_marks(*connection.apply_change(request), request);
+  if (request.detaches_clients) erase_marks(connection, marks);
+  return marks;
+}
+
+// The key is derived here from the administrator's, so it never crosses the network.
+HostKey issue_host_key(ClusterConnection& connection, const AdminRequest& request) {
+  require_success(check_name(request.host_name, "host"));
+  const AdminReply reply = require_success(connection.send_request(request));
+  HostKey key{connection.get_config(), list_refusing_marks(*connection.get_map(), request)};
+  key.config.host_name = request.host_name;
+  key.config.credential = derive_host_credential(key.config.credential, request.host_name,
+                                                 static_cast<MapVersion>(reply.first_id));
+  if (request.detaches_clients) erase_marks(connection, key.marks);
+  return key;
+}
+
+MarkList apply_host_deletion(ClusterConnection& connection, const AdminRequest& request) {
+  connection.require_administrator();
+  MapPointer map = connection.fetch_map();
+  const HostId host_id = require_host(*map, request.host_name, {}).id;
+  // The cluster checks its connections and queues again, atomically.
+  Result<void> result;
+  if (!request.detaches_clients) {
+    result = wait_for_detachment([&] {
+      map = connection.fetch_map();
+      return check_host_detached(*map, host_id).and_then([&] {
+        return check_host_handles(connection, request.host_name);
+      });
+    });
+  }
+  result = result.and_then([&] { return connection.send_request(request).map([](auto&&) {}); });
+  if (!result && result.error().code == EBUSY) {
+    throw GuardError({"--detach"}, "{}; to delete the host anyway, add --detach",
+                     result.error().message);
+  }
+  require_success(result);
+
+  std::vector<const Attachment*> attachments;
+  for (const auto& [id, attachment] : *map->attachments) {
+    if (attachment.host_id == host_id && !is_pinned(attachment)) attachments.push_back(&attachment);
+  }
+  MarkList erased_marks;
+  MarkList kept_marks;
+  for (InterruptionMark& mark : list_marks(*map, attachments)) {
+    const bool was_connected = std::exchange(mark.is_connected, false);
+    (request.detaches_clients && !was_connected ? erased_marks : kept_marks).push_back(mark);
+  }
+  erase_marks(connection, erased_marks);
+  kept_marks.insert(kept_marks.end(), erased_marks.begin(), erased_marks.end());
+  return kept_marks;
+}
+
+}  // namespace symblock

@@ -10,7 +10,7 @@ namespace symblock {
 
 // Version 1 has only one watermark per session, and no entry tags. Version 2 has none in free
 // entries.
-inline constexpr uint32_t kCacheFormatVersion = 3;
+inline constexpr uint32_t kCacheFormatVersion = 4;
 
 struct CacheIdentity {
   uint64_t cluster_id = 0;

@@ -40,16 +40,19 @@ struct LockValue {
   // write of 0.1.0 or 0.2.0, which stages nothing.
   uint32_t write_span = 0;
   // A higher one, other than kIntentIndex, only if a lost intent's lock starts at the same block.
-  uint64_t auxiliary_index = kLockIndex;
+  uint32_t auxiliary_index = kLockIndex;
+  // 1 from the staging of a part until its home learns that the writer has confirmed the write.
+  // Always 0 in a write of 0.3.0 or earlier, which needs no confirmation.
+  uint32_t is_tentative = 0;
 
   [[nodiscard]] bool has_staged_data() const {
     return write_span != 0 && write_span % 2 == 0 && first_block != intent.anchor_block;
   }
   [[nodiscard]] BlockAddress get_address() const {
-    return {intent.volume_id,
-            make_auxiliary_block(first_block, static_cast<uint32_t>(auxiliary_index))};
+    return {intent.volume_id, make_auxiliary_block(first_block, auxiliary_index)};
   }
 };
+static_assert(sizeof(LockValue) == 64);
 
 // In auxiliary block kIntentIndex of the anchor. The payload is the write's bytes that are not
 // staged, from auxiliary block kFirstPayloadIndex on.
@@ -63,6 +66,7 @@ struct IntentValue {
 // Stored format.
 struct ControlCell {
   static constexpr uint32_t kLockTrimFlag = uint32_t{1} << 31;
+  static constexpr uint32_t kLockTentativeFlag = uint32_t{1} << 30;
 
   BlockAddress address;
   WriteVersion version;
@@ -71,7 +75,7 @@ struct ControlCell {
   uint64_t position;  // A lock's anchor block, or an intent's offset.
   MapVersion intent_map_version;
   // An intent's length, plus 1 for a trim. Or the sum of a lock's block count, the whole sectors of
-  // its write_span in bytes, and kLockTrimFlag for a trim.
+  // its write_span in bytes, kLockTrimFlag for a trim, and kLockTentativeFlag.
   uint32_t size;
 
   [[nodiscard]] bool is_lock() const { return is_lock_block(address.block_index); }
@@ -79,8 +83,9 @@ struct ControlCell {
     return {{session_id, request_id, address.volume_id, position, intent_map_version},
             get_anchor_block(address.block_index),
             size % kSectorSize,
-            size % kLockTrimFlag - size % kSectorSize + size / kLockTrimFlag,
-            get_auxiliary_index(address.block_index)};
+            size % kLockTentativeFlag - size % kSectorSize + size / kLockTrimFlag,
+            get_auxiliary_index(address.block_index),
+            size / kLockTentativeFlag % 2};
   }
   [[nodiscard]] IntentValue get_intent() const {
     return {{session_id, request_id, address.volume_id, get_anchor_block(address.block_index),
@@ -126,7 +131,8 @@ inline ControlCell make_control_cell(const BlockAddress& address, WriteVersion v
     const auto lock = load_value<LockValue>(block.data());
     return make_cell(lock.intent, lock.intent.anchor_block,
                      lock.block_count + lock.write_span / kSectorSize * kSectorSize +
-                         lock.write_span % 2 * ControlCell::kLockTrimFlag);
+                         lock.write_span % 2 * ControlCell::kLockTrimFlag +
+                         lock.is_tentative * ControlCell::kLockTentativeFlag);
   }
   const auto intent = load_value<IntentValue>(block.data());
   return make_cell(intent.id, intent.offset, intent.length + intent.is_trim);

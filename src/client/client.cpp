@@ -206,7 +206,7 @@ class Client::Implementation final : private RouterHandler, private CompletionHa
         return router_.retry(operation);
       case IoStatus::kUnconfirmed:
         if (router_.is_writer_ended(operation)) return finish_operation(operation, ECANCELED);
-        return router_.confirm_write(operation);
+        return router_.repeat_unconfirmed_write(operation);
       case IoStatus::kChecksumMismatch:
         return handle_checksum_failure(operation, BlockIntegrity::kChecksumMismatch);
       case IoStatus::kNoVolume:

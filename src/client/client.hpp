@@ -25,8 +25,6 @@ struct ClientOptions {
   // Lower than the protocol's limits only in tests.
   uint32_t max_credit = kMaxFlowCredit;
   uint64_t request_id_window = kMaxRequestIdWindow;
-  // Added to each write's refusal_count, only in tests.
-  uint32_t extra_refusal_count = 0;
   // A query, or a trim that is not atomic, of this length first lists the extents with data.
   uint64_t min_listed_length = kMaxRequestSize + 1;
   // Of the configured controllers. A stalled client asks them for the map too, since its own map

@@ -35,18 +35,6 @@ void HotRangeTable::record_reply(const RequestRange& range, bool is_hot) {
   }
 }
 
-void HotRangeTable::record_race(const RequestRange& range, Timestamp expiry_time) {
-  race_expiry_times_[range] = expiry_time;
-  if (race_expiry_times_.size() <= kMaxRangeCount) return;
-  race_expiry_times_.erase(std::ranges::min_element(
-      race_expiry_times_, {}, [](const auto& entry) { return entry.second; }));
-}
-
-bool HotRangeTable::is_racing(const RequestRange& range, Timestamp now) const {
-  const auto position = race_expiry_times_.find(range);
-  return position != race_expiry_times_.end() && now < position->second;
-}
-
 std::optional<ShardId> HotRangeTable::choose_combiner(const RequestRange& range,
                                                       const ClusterMap& map, ShardId home) {
   const auto position = entries_.find(range);

@@ -5,7 +5,6 @@
 #include <optional>
 #include <vector>
 
-#include "io/reactor.hpp"
 #include "map/cluster_map.hpp"
 #include "wire/request_range.hpp"
 
@@ -22,9 +21,6 @@ class HotRangeTable {
 
   [[nodiscard]] bool empty() const { return entries_.empty(); }
   void record_reply(const RequestRange& range, bool is_hot);
-  // Until `expiry_time`, the writes to `range` compete with other processes'.
-  void record_race(const RequestRange& range, Timestamp expiry_time);
-  [[nodiscard]] bool is_racing(const RequestRange& range, Timestamp now) const;
   // Returns the shards in turn, or nothing if `range` is not hot. `home` is its home in `map`.
   std::optional<ShardId> choose_combiner(const RequestRange& range, const ClusterMap& map,
                                          ShardId home);
@@ -37,8 +33,6 @@ class HotRangeTable {
   };
 
   boost::container::flat_map<RequestRange, Entry> entries_;
-  // A range's races usually precede the reply that marks it as hot.
-  boost::container::flat_map<RequestRange, Timestamp> race_expiry_times_;
   uint64_t rotation_;
 };
 

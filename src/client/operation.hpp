@@ -34,14 +34,11 @@ struct ClientOperation : OperationHook {
   // Set only by Router.
   uint32_t attempt_count = 0;
   uint32_t forwarder_timeout_count = 0;
-  uint32_t refusal_count = 0;        // As in IoRequest.
+  uint32_t timeout_count = 0;        // As in IoRequest.
   MapVersion first_map_version = 0;  // Of the first attempt.
   MapVersion sent_map_version = 0;
-  MapVersion refused_map_version = 0;  // Of the attempt that got refusal_time.
-  ShardTime refusal_time = 0;          // As in IoRequest.
-  ShardId home;                        // As of the last routing.
-  bool may_be_combined = false;        // Likewise.
-  bool was_abandoned = false;          // At an earlier attempt.
+  ShardId home;                  // As of the last routing.
+  bool may_be_combined = false;  // Likewise.
   uint64_t sent_tick = 0;
   uint64_t retry_tick = 0;
   LogicalTime logical_time = 0;

@@ -8,20 +8,6 @@
 #include "block/routing.hpp"
 
 namespace symblock {
-namespace {
-
-constexpr Duration kRaceDuration = std::chrono::seconds(10);
-// A refused leader sends all of its followers to the home, so it tolerates a saturated one's queue.
-constexpr uint32_t kCombinedRefusalCount = kRacingRefusalCount + 4;
-
-uint64_t get_shard_key(ShardId shard) { return uint64_t{shard.node} << 32 | shard.index << 1; }
-
-MapVersion get_epoch(const ClusterMap& map, const ClientOperation& operation) {
-  return map.get_slice(get_routing_key(operation.request->volume.id, operation.offset / kBlockSize))
-      .epoch;
-}
-
-}  // namespace
 
 Router::Router(Reactor& reactor, MapStore& store, Identity identity, SessionId session_id,
                const ClientOptions& options, const RequestIdAllocator& request_ids,
@@ -30,7 +16,6 @@ Router::Router(Reactor& reactor, MapStore& store, Identity identity, SessionId s
       request_ids_(request_ids),
       handler_(handler),
       max_credit_(options.max_credit),
-      extra_refusal_count_(options.extra_refusal_count),
       reactor_(reactor),
       retry_interval_(options.retry_interval),
       silence_ticks_(std::max<uint64_t>(2, options.silence_timeout / options.retry_interval)),
@@ -47,44 +32,6 @@ void Router::dispatch(ClientOperation& operation) {
   start_timer();
   operation.logical_time = logical_time_;
   route_operation(operation);
-}
-
-WriterId Router::allocate_writer_id() {
-  return IntegerHash()(IntegerHash()(session_id_) + ++writer_count_) | 1;
-}
-
-void Router::answer_challenge(const Writer::Challenge& challenge) {
-  if (is_session_closed_) return;
-  start_timer();
-  route_operation(*challenge.refused_operation);
-}
-
-void Router::confirm_write(ClientOperation& operation) {
-  record_probe("client.write_confirmed");
-  operation.refusal_count = std::min(operation.refusal_count + 1, kMaxRefusalCount - 1);
-  if (operation.refusal_count >= kRacingRefusalCount) {
-    // Each new epoch causes a refusal too, which is no evidence of another writer.
-    if (get_epoch(*map_, operation) <= operation.first_map_version ||
-        !is_rule_enabled("race_only_within_an_epoch")) {
-      record_probe("client.race_recorded");
-      hot_ranges_.record_race(operation.get_range(), reactor_.get_time() + kRaceDuration);
-    }
-    // An attempt that tolerates less than its round trip would only lengthen the home's queue.
-    while (operation.refusal_count < kCombinedRefusalCount &&
-           get_tolerated_age(operation.refusal_count) <
-               2 * (tick_ - operation.sent_tick) * retry_interval_) {
-      ++operation.refusal_count;
-    }
-  }
-  if (Writer* writer = operation.request->writer) return writer->add_challenge({&operation});
-  route_operation(operation);
-}
-
-uint32_t Router::get_refusal_count(const ClientOperation& operation) const {
-  return operation.may_be_combined && operation.is_mutation() &&
-                 hot_ranges_.is_racing(operation.get_range(), reactor_.get_time())
-             ? kCombinedRefusalCount
-             : operation.refusal_count + extra_refusal_count_;
 }
 
 void Router::connect_all() {
@@ -205,17 +152,9 @@ void Router::send_waiting(Link& link, Flow& flow) {
   send_ready_flows(link);
 }
 
-// Without a time of its home, a bulk write would have to be sent twice.
-bool Router::needs_shard_time(const Link& link, const Flow& flow) const {
-  if (link.has_replied || flow.waiting.empty()) return false;
-  const ClientOperation& operation = flow.waiting.front();
-  return operation.is_mutation() && operation.is_bulk() && operation.home == link.get_shard();
-}
-
 void Router::send_ready_flows(Link& link) {
   while (!link.ready_flows.empty() && !link.is_full()) {
     Flow& flow = link.ready_flows.front();
-    if (needs_shard_time(link, flow)) return send_ping(link);
     link.ready_flows.pop_front();
     if (flow.can_send()) send_operation(link, flow);
     if (flow.can_send()) link.ready_flows.push_back(flow);
@@ -246,45 +185,22 @@ void Router::send_operation(Link& link, Flow& flow) {
   if (link.get_shard() != operation.home) ++metrics_.indirect_count;
 
   uint64_t watermark = operation.type == IoOperation::kFlush ? operation.first_map_version : 0;
-  const Writer* writer = operation.request->writer;
-  ShardTime shard_time = 0;
-  if (operation.is_mutation()) {
-    watermark = request_ids_.get_watermark(operation.request_id);
-    const uint64_t shard_key = get_shard_key(operation.home);
-    shard_time = writer != nullptr ? writer->get_evidence(shard_key) : shard_times_[shard_key];
-    if (is_writer_ended(operation)) operation.refusal_count = 0;
-    // A shard_time would show that the write's process is still running. The write is cancelled
-    // only after such an attempt, because the handler may not have read that process's last input.
-    if (operation.deferred_error == 0 && operation.request->handler->is_abandoned()) {
-      shard_time = 0;
-      if (operation.was_abandoned && operation.refusal_count != 0) {
-        operation.deferred_error = ECANCELED;
-      }
-      operation.was_abandoned = true;
-    }
-    if (operation.refusal_time != 0 &&
-        get_epoch(*map_, operation) > operation.refused_map_version) {
-      operation.refusal_time = 0;  // It may be of another shard's clock.
-    }
-  }
+  if (operation.is_mutation()) watermark = request_ids_.get_watermark(operation.request_id);
   const uint16_t flags =
       operation.get_flags() | flow.get_flags() | (link.is_full() ? kIoNeedsConnectionCredit : 0);
-  const IoRequest header{.tag = attempt.tag,
-                         .session_id = session_id_,
-                         .request_id = operation.request_id,
-                         .watermark = watermark,
-                         .volume_id = operation.request->volume.id,
-                         .offset = operation.offset,
-                         .length = operation.length,
-                         .operation = operation.type,
-                         .flags = flags,
-                         .logical_time = operation.logical_time,
-                         .open_version = operation.request->volume.open_version,
-                         .outstanding_cost = flow.outstanding_cost,
-                         .shard_time = shard_time,
-                         .writer_id = writer != nullptr ? writer->get_id() : writer_id_,
-                         .refusal_count = get_refusal_count(operation),
-                         .refusal_time = operation.refusal_time};
+  IoRequest header{.tag = attempt.tag,
+                   .session_id = session_id_,
+                   .request_id = operation.request_id,
+                   .watermark = watermark,
+                   .volume_id = operation.request->volume.id,
+                   .offset = operation.offset,
+                   .length = operation.length,
+                   .operation = operation.type,
+                   .flags = flags,
+                   .logical_time = operation.logical_time,
+                   .open_version = operation.request->volume.open_version,
+                   .outstanding_cost = flow.outstanding_cost};
+  add_evidence(operation, header);
   Channel& channel = link.get_or_connect(messenger_);
   std::byte* body = channel.append_request(sizeof header + get_request_payload_size(operation),
                                            sizeof(IoReply) + get_reply_payload_size(operation),
@@ -318,6 +234,7 @@ void Router::release_attempt(Attempt& attempt) {
 }
 
 bool Router::handle_message(Channel& channel, const Message& message) {
+  if (message.type == MessageType::kWriteChallenge) return handle_challenge(channel, message.body);
   ByteSpan payload = message.body;
   const auto reply = consume_value<IoReply>(payload);
   if (message.type != MessageType::kIoReply || !reply) return false;
@@ -381,10 +298,6 @@ bool Router::handle_message(Channel& channel, const Message& message) {
   // A forwarder may be the source of any other status.
   if (reply->status == IoStatus::kOk || reply->status == IoStatus::kUnconfirmed) {
     shard_times_[get_shard_key(operation->home)] = reply->shard_time;
-  }
-  if (reply->status == IoStatus::kUnconfirmed && operation->refusal_time == 0) {
-    operation->refusal_time = reply->shard_time;
-    operation->refused_map_version = operation->sent_map_version;
   }
   // The home has returned a write that waits for the pool, and so probably for a new map.
   if (was_half_full && reply->status == IoStatus::kRetry && link.get_shard() == operation->home &&

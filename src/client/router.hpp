@@ -45,17 +45,19 @@ class Router final : private MessageHandler {
   void dispatch(ClientOperation& operation);
   // Dispatches at once if the map has changed since the last attempt, otherwise after a back-off.
   void retry(ClientOperation& operation);
-  // Repeats a write after IoStatus::kUnconfirmed.
-  void confirm_write(ClientOperation& operation);
   void connect_all();
   [[nodiscard]] bool has_unanswered_pings() const;
 
+  // Hold and confirm: router_challenges.cpp.
   WriterId allocate_writer_id();
   [[nodiscard]] const ShardTimes& get_shard_times() const { return shard_times_; }
-  [[nodiscard]] static bool is_writer_ended(const ClientOperation& operation) {
-    return operation.request->writer != nullptr && operation.request->writer->has_ended_;
-  }
-  void answer_challenge(const Writer::Challenge& challenge);
+  [[nodiscard]] static bool is_writer_ended(const ClientOperation& operation);
+  // Returns null if the attempt with `tag` has been answered or superseded.
+  [[nodiscard]] const ClientOperation* find_operation(uint64_t tag) const;
+  void answer_challenge(const WriteChallenge& challenge, bool is_writer_running);
+  // After IoStatus::kUnconfirmed. The write waits in its writer while that has a challenge.
+  void repeat_unconfirmed_write(ClientOperation& operation);
+  void resume_write(ClientOperation& operation);
 
   [[nodiscard]] SessionId get_session_id() const { return session_id_; }
   [[nodiscard]] MapVersion get_map_version() const {
@@ -119,12 +121,16 @@ class Router final : private MessageHandler {
   void set_credit(Flow& flow, uint32_t credit) const;
   void send_waiting(Link& link, Flow& flow);
   void send_ready_flows(Link& link);
-  [[nodiscard]] bool needs_shard_time(const Link& link, const Flow& flow) const;
   // Sends the first waiting operation of `flow`.
   void send_operation(Link& link, Flow& flow);
-  [[nodiscard]] uint32_t get_refusal_count(const ClientOperation& operation) const;
   Attempt& allocate_attempt();
   void release_attempt(Attempt& attempt);
+
+  // router_challenges.cpp.
+  [[nodiscard]] const Attempt* find_attempt(uint64_t tag) const;
+  bool handle_challenge(Channel& channel, ByteSpan body);
+  // Sets the fields of `header` that describe the operation's writer.
+  void add_evidence(const ClientOperation& operation, IoRequest& header);
 
   // Failover: router_failover.cpp.
   void handle_close(Channel& channel, int error) override;
@@ -153,6 +159,10 @@ class Router final : private MessageHandler {
   void close_map_channel();
   void close_session();
 
+  static uint64_t get_shard_key(ShardId shard) {
+    return uint64_t{shard.node} << 32 | shard.index << 1;
+  }
+
   static constexpr uint32_t kNoIndex = UINT32_MAX;
   static constexpr IoRequest kPing{.tag = 0, .operation = IoOperation::kPing};
 
@@ -163,7 +173,6 @@ class Router final : private MessageHandler {
   const RequestIdAllocator& request_ids_;
   RouterHandler& handler_;
   const uint32_t max_credit_;
-  const uint32_t extra_refusal_count_;
   LogicalTime logical_time_ = 0;
   uint64_t tick_ = 0;
   uint64_t active_tick_ = 0;  // Of the last dispatch or unfinished operation.

@@ -147,9 +147,11 @@ void Router::handle_map(const ClusterMap* previous) {
   reroute_all();
 }
 
-// A success is final under any map. While the map changes often, as it does after a takeover,
-// waiting for each version would add a round trip to most requests.
+// A success is final under any map, and a home voids its challenges itself. While the map changes
+// often, as it does after a takeover, waiting for each version would add a round trip to most
+// requests.
 bool Router::is_independent_of_map(const Message& message) const {
+  if (message.type == MessageType::kWriteChallenge) return true;
   ByteSpan body = message.body;
   const auto reply = consume_value<IoReply>(body);
   return message.type == MessageType::kIoReply && reply && reply->status == IoStatus::kOk &&

@@ -11,8 +11,13 @@ Writer::Writer(Client& client, Handler& handler)
 
 std::set<const BlockRequest*> Writer::list_challenged_requests() const {
   std::set<const BlockRequest*> requests;
-  for (const Challenge& challenge : challenges_)
-    requests.insert(challenge.refused_operation->request);
+  if (router_.is_session_closed()) return requests;
+  for (const WriteChallenge& challenge : challenges_) {
+    if (const ClientOperation* write = router_.find_operation(challenge.tag)) {
+      requests.insert(write->request);
+    }
+  }
+  for (const ClientOperation* write : unconfirmed_writes_) requests.insert(write->request);
   return requests;
 }
 
@@ -35,7 +40,7 @@ void Writer::end() {
   answer_challenges(challenges_.size());
 }
 
-void Writer::add_challenge(const Challenge& challenge) {
+void Writer::add_challenge(const WriteChallenge& challenge) {
   const bool needed_probe = needs_probe();
   challenges_.push_back(challenge);
   if (has_ended_) return answer_challenges(1);
@@ -44,15 +49,13 @@ void Writer::add_challenge(const Challenge& challenge) {
 
 void Writer::answer_challenges(size_t count) {
   for (size_t index = 0; index < count; ++index) {
-    router_.answer_challenge(challenges_[index]);
+    router_.answer_challenge(challenges_[index], !has_ended_);
   }
   challenges_.erase(challenges_.begin(), challenges_.begin() + static_cast<ptrdiff_t>(count));
   probed_count_ = 0;
-}
-
-ShardTime Writer::get_evidence(uint64_t shard_key) const {
-  const auto entry = evidence_.find(shard_key);
-  return entry == evidence_.end() ? 0 : entry->second;
+  for (ClientOperation* write : std::exchange(unconfirmed_writes_, {})) {
+    if (!router_.is_session_closed()) router_.resume_write(*write);
+  }
 }
 
 }  // namespace symblock

@@ -64,20 +64,17 @@ class Writer {
  private:
   friend class Router;
 
-  struct Challenge {
-    ClientOperation* refused_operation = nullptr;
-  };
-
-  void add_challenge(const Challenge& challenge);
+  void add_challenge(const WriteChallenge& challenge);
+  // Answers the oldest `count` challenges, and repeats the unconfirmed writes.
   void answer_challenges(size_t count);
-  [[nodiscard]] ShardTime get_evidence(uint64_t shard_key) const;
 
   Router& router_;
   Handler& handler_;
   const WriterId id_;
   ShardTimes evidence_;
   ShardTimes probe_times_;
-  std::vector<Challenge> challenges_;  // Unanswered, oldest first.
+  std::vector<WriteChallenge> challenges_;            // Unanswered, oldest first.
+  std::vector<ClientOperation*> unconfirmed_writes_;  // Their homes have refused them.
   size_t probed_count_ = 0;
   bool is_probing_ = false;
   bool has_ended_ = false;

@@ -52,6 +52,9 @@ class ControllerShard::Implementation final : public MessageHandler {
       count_read_bytes(message.body);
       return context_.router.handle_message(channel, message);
     }
+    if (message.type == MessageType::kWriteConfirmation) {
+      return context_.challenges.handle_confirmation(channel, message.body);
+    }
     if (channel.get_peer().kind != PeerKind::kNode) return false;
     switch (message.type) {
       case MessageType::kPartRequest:
@@ -61,6 +64,7 @@ class ControllerShard::Implementation final : public MessageHandler {
         return context_.flusher.handle_requests(channel, message.body);
       case MessageType::kShardFlushReply:
       case MessageType::kIoReply:
+      case MessageType::kWriteChallenge:
       case MessageType::kActivateReply:
       case MessageType::kMirrorAck:
       case MessageType::kPoolReply:
@@ -79,6 +83,7 @@ class ControllerShard::Implementation final : public MessageHandler {
   void handle_close(Channel& channel, int /*error*/) override {
     timer_.record_activity();
     context_.admission.handle_close(channel);
+    context_.challenges.handle_close(channel);
     context_.mirror_server.handle_close(channel);
     if (auto* link = find_link<Link>(channel)) link->handle_close();
   }
@@ -147,6 +152,7 @@ class ControllerShard::Implementation final : public MessageHandler {
     context_.flush_coordinator.handle_tick();
     tick_homes();
     context_.admission.handle_tick();
+    if (context_.challenges.handle_tick()) timer_.record_activity();
     context_.router.handle_tick();
     context_.scheduler.handle_tick();
     context_.mark_reporter.handle_tick();

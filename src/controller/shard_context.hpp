@@ -21,6 +21,7 @@
 #include "controller/replication/mirror_server.hpp"
 #include "controller/replication/peer_link.hpp"
 #include "controller/replication/sync_scheduler.hpp"
+#include "controller/request/challenge_table.hpp"
 #include "controller/request/extent_listing.hpp"
 #include "controller/request/request_admission.hpp"
 #include "controller/request/request_combiner.hpp"
@@ -96,6 +97,7 @@ struct ShardContext {
   SpaceLedger space_ledger{*this};
   IntentBudget intent_budget{cache.arena.get_capacity()};
   RequestAdmission admission{*this};
+  ChallengeTable challenges{*this};
   RequestRouter router{*this};
   RequestCombiner combiner{*this};
   Scheduler scheduler{reactor, router};

@@ -67,6 +67,9 @@ struct ShardCounters {
   // Controller shards.
   Value received_bytes{};        // The bodies of all messages.
   Value requested_read_bytes{};  // By the reads among them.
+  Value held_write_count{};
+  Value challenge_count{};  // As home.
+  Value challenge_timeout_count{};
 };
 
 // A reading of one shard's counters, or the sum of several readings. Serialized in replies.

@@ -41,6 +41,7 @@ class FrameReader {
     return header.body_size <= kMaxHostControlBodySize &&
            (header.type == MessageType::kAdminRequest || header.type == MessageType::kMapRequest ||
             header.type == MessageType::kMapNotice || header.type == MessageType::kWriteBarrier ||
+            header.type == MessageType::kWriteConfirmation ||
             header.type == MessageType::kDatagramOffer ||
             header.type == MessageType::kDatagramReport ||
             header.type == MessageType::kSlotRequest);

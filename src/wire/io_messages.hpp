@@ -78,17 +78,8 @@ constexpr bool is_mutation(IoOperation operation) {
 using LogicalTime = uint64_t;
 
 // The nanoseconds of a shard's clock, from an origin of its own. A write that returns one from a
-// reply shows that its process was running after that time (controller/request/recent_writes.hpp).
+// reply shows that its writer was running after that time (controller/request/recent_writes.hpp).
 using ShardTime = uint64_t;
-// After this many kUnconfirmed replies, a write needs only a recent ShardTime. The age that counts
-// as recent doubles with each further one, and is unlimited at the last count of a client.
-inline constexpr uint32_t kRacingRefusalCount = 2;
-inline constexpr uint32_t kMaxRefusalCount = 12;  // Turns the check off. Only tests send it.
-
-constexpr std::chrono::nanoseconds get_tolerated_age(uint32_t refusal_count) {
-  if (refusal_count < kRacingRefusalCount) return {};
-  return std::chrono::milliseconds(50 << (refusal_count - kRacingRefusalCount));
-}
 
 struct IoRequest {
   uint64_t tag = 0;  // Returned in the reply.
@@ -104,14 +95,27 @@ struct IoRequest {
   LogicalTime logical_time = 0;   // The host's, at the first attempt. A part has that of its write.
   MapVersion open_version = 0;    // Of the VolumeHandle. Unused in a part.
   uint32_t outstanding_cost = 0;  // Of the host's flow, with this request.
-  ShardTime shard_time = 0;       // Of the home's last reply to this host. Writes and trims only.
+  ShardTime shard_time = 0;       // The writer's evidence, of the home's clock.
   WriterId writer_id = 0;
-  // The kUnconfirmed replies to earlier attempts. Slow ones count more.
-  uint32_t refusal_count = 0;
+  uint32_t timeout_count = 0;  // The kUnconfirmed replies to earlier attempts.
   uint32_t reserved = 0;
-  // The shard_time of the first such reply in the slice's epoch as of the frame's version, or 0.
-  ShardTime refusal_time = 0;
 };
+static_assert(sizeof(IoRequest) == 96);
+
+// kWriteChallenge: the home holds the request with `tag` until its writer has confirmed it.
+struct WriteChallenge {
+  uint64_t tag = 0;
+  ShardTime time = 0;  // Of the home's clock. No other challenge of that shard has it.
+};
+static_assert(sizeof(WriteChallenge) == 16);
+
+// kWriteConfirmation: the answer, on the same channel.
+struct WriteConfirmation {
+  WriteChallenge challenge;
+  // 1 if the writer was running after the challenge had arrived. 0 makes the home drop the write.
+  uint64_t is_writer_running = 0;
+};
+static_assert(sizeof(WriteConfirmation) == 24);
 
 enum class IoStatus : uint32_t {
   kOk = 0,
@@ -125,7 +129,7 @@ enum class IoStatus : uint32_t {
   kDataLost = 8,
   kAccessDenied = 9,  // The session's host has no grant that allows the request.
   kPending = 10,      // Only sets the credit. It may arrive after the final reply.
-  kUnconfirmed = 11,  // Another writer may have written the blocks after shard_time. Repeat it.
+  kUnconfirmed = 11,  // The write's challenge failed or timed out, so it was not applied.
 };
 
 struct IoReply {

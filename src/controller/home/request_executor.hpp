@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "controller/durability/space_check.hpp"
+#include "controller/home/held_writes.hpp"
 #include "controller/home/wait_queues.hpp"
 #include "controller/intent/intent_table.hpp"
 
@@ -26,6 +27,7 @@ class RequestExecutor {
   void run_requests();
   void drop_disconnected_requests();
 
+  [[nodiscard]] HeldWrites& get_held_writes() { return held_writes_; }
   [[nodiscard]] bool has_waiting_requests() const { return !waiting_requests_.empty(); }
   [[nodiscard]] uint32_t get_request_count() const { return request_count_; }
 
@@ -34,49 +36,68 @@ class RequestExecutor {
     kHandled,     // Answered, logged, or owned by an intent, a pool read or a wait group.
     kNeedsSpace,  // In this cache or in a follower's window.
     kNeedsEvent,  // A commit, an unlock, an older request, a repair, the activation or a tick.
+    kHeld,        // For its confirmation, or for the held writes ahead of it.
   };
 
   struct EdgeBlocks;
 
+  // Queues and reads: request_executor.cpp.
   Outcome execute_request(Request& request);
   Outcome try_execute(Request& request);
-  [[nodiscard]] IoStatus check_part(const Request& request) const;
   // Also sets the request's policy.
   [[nodiscard]] IoStatus check_host_request(Request& request) const;
   Outcome finish_request(Request& request, IoStatus status);
   Outcome confirm_read(Request& request);
   Outcome try_read(Request& request);
   Outcome try_query(Request& request);
-  Outcome try_write(Request& request);
-  ShardTime get_activation_time();
-  // False if the request's process may have ended before another one wrote its blocks.
-  bool is_sender_confirmed(const Request& request);
-  // Whether the write is ordered just before one that this home has logged, and so is not stored.
-  bool is_write_covered(const Request& request);
-  Outcome append_covered_write(Request& request);
-  // Returns the outcome unless the pool has confirmed that all blocks of the write are allocated.
-  std::optional<Outcome> check_overwrite(Request& request);
-  // Returns the outcome unless `reservation_` now holds the claims of `plan`. It must be the last
-  // step that can make the request wait, because any other wait releases the claims.
-  std::optional<Outcome> reserve_space(Request& request, const SpacePlan& plan);
-  // The same for a write within this slice, whose blocks the home counts once they are logged.
-  std::optional<Outcome> admit_write(Request& request);
-  Outcome try_duplicate(Request& request);
-  Outcome try_start_intent(Request& request);
-  Outcome check_edge_block(Request& request);
-  Outcome try_unlock(Request& request);
-  Outcome report_lock(Request& request);
-  // Answers kOk, or kDataLost if `is_failed`, once the volume's logged records have committed.
-  Outcome answer_after_commit(Request& request, bool is_failed);
   Outcome start_fetch(Request& request, uint64_t first_block, uint32_t block_count);
+  // Such a wait may depend on a part that is held behind the request, so it ends the request's
+  // hold.
   Outcome wait_in_group(Request& request, WaitReason::Kind kind, uint64_t first_block = 0,
                         uint32_t block_count = 0);
   Outcome yield_request(Request& request);
-  Outcome wait_for_lock(Request& request, const LockValue& lock);
-  std::optional<Outcome> load_edge_blocks(Request& request, EdgeBlocks& edges);
-  Outcome append_request(Request& request);
-  [[nodiscard]] std::optional<uint64_t> find_unwritable_extent(const Request& request) const;
   [[nodiscard]] bool must_yield(const Request& request) const;
+
+  // Writes and trims: request_executor_writes.cpp.
+  Outcome try_write(Request& request);
+  ShardTime get_activation_time();
+  // Whether the request's writer may have ended before another one wrote its blocks.
+  bool has_conflict(const Request& request);
+  // Returns nothing if the write must be held. Otherwise it must be logged in this step, and
+  // overwrites the returned writes.
+  std::optional<HeldWrites::RequestList> order_write(Request& request);
+  void record_write(const Request& request, const BlockRange& range);
+  void answer_covered_write(Request& request);
+  // Returns the outcome unless the pool has confirmed that all blocks of the write are allocated.
+  std::optional<Outcome> check_overwrite(Request& request);
+  // Returns the outcome unless `reservation_` now holds the claims of `plan`. Only a hold may
+  // follow it, because any other wait releases the claims.
+  std::optional<Outcome> reserve_space(Request& request, const SpacePlan& plan);
+  // The same for a write within this slice, whose blocks the home counts once they are logged.
+  std::optional<Outcome> admit_write(Request& request);
+  void charge_write(const Request& request);
+  [[nodiscard]] std::optional<uint64_t> find_unwritable_extent(const Request& request) const;
+  Outcome try_duplicate(Request& request);
+  // Logs the completion record of a write whose blocks the log has already, and answers it.
+  void append_completion(Request& request, bool needs_flush);
+  std::optional<Outcome> load_edge_blocks(Request& request, EdgeBlocks& edges);
+  Outcome check_edge_block(Request& request);
+  Outcome append_request(Request& request);
+  // Answers kOk, or kDataLost if `is_failed`, once the volume's logged records have committed.
+  Outcome answer_after_commit(Request& request, bool is_failed);
+
+  // Writes across slices, their parts and their locks: request_executor_parts.cpp.
+  [[nodiscard]] bool needs_intent(const Request& request) const;
+  [[nodiscard]] IoStatus check_part(const Request& request) const;
+  // Returns the outcome unless the part continues as a read or a write.
+  std::optional<Outcome> try_part(Request& request);
+  Outcome wait_for_lock(Request& request, const LockValue& lock);
+  // Returns false if the request must be held. Otherwise it must lock `range` in this step.
+  bool order_lock(Request& request, const BlockRange& range);
+  Outcome try_start_intent(Request& request);
+  Outcome stage_part(Request& request);
+  Outcome try_unlock(Request& request);
+  Outcome report_lock(Request& request);
   void drop_superseded_parts(const Request& request);
 
   HomeContext& home_;
@@ -93,6 +114,7 @@ class RequestExecutor {
   RequestsByAge reserving_requests_;               // Each is woken by its reservation.
   std::unique_ptr<SpaceReservation> reservation_;  // Of the request that is being executed.
   WaitQueues waiting_requests_;                    // Outcome::kNeedsEvent, and wait_in_group.
+  HeldWrites held_writes_{home_};
 };
 
 }  // namespace symblock

@@ -58,6 +58,7 @@ std::unique_ptr<Intent> Intent::start(const IntentAnchor& anchor, Request& reque
       is_rule_enabled("stage_parts") ? write_span : 0};
   anchor.locks.append_lock(lock);
   intent->adopt_lock(lock);
+  if (!is_rule_enabled("confirm_after_last_lock")) intent->send_challenge();
   // A successor finds the staged parts only through this lock.
   if (intent->unstaged_length_ < header.length && is_rule_enabled("commit_lock_before_staging")) {
     intent->awaited_version_ = anchor.home.cache.get_last_version();
@@ -127,8 +128,8 @@ const LockValue* Intent::find_anchor_lock() const {
 void Intent::enter_phase(Phase phase) {
   phase_ = phase;
   // The anchor's lock is taken and released without a part.
-  const bool skips_anchor =
-      phase == Phase::kStaging || (phase == Phase::kUnlockingParts && write_span_ != 0);
+  const bool skips_anchor = phase == Phase::kStaging || phase == Phase::kConfirmingLocks ||
+                            (phase == Phase::kUnlockingParts && write_span_ != 0);
   position_ = skips_anchor ? unstaged_length_ : 0;
   attempt_ = nullptr;
 }
@@ -157,9 +158,10 @@ void Intent::handle_losses() {
   enter_phase(Phase::kDeleting);
 }
 
-// No part is applied before all are staged, and none is unlocked while only some are applied. So
-// the first surviving lock's home applies the write if every surviving part is still staged. In any
-// other case all are applied or none. The other homes keep their locks until it has finished.
+// No part is applied before all are staged and no lock is tentative, and none is unlocked while
+// only some are applied. So the first surviving lock's home applies the write if that lock is
+// confirmed and every surviving part is still staged. In any other case all are applied or none.
+// The other homes keep their locks until it has finished.
 void Intent::restart_orphan() {
   const ClusterMap& map = home_.shard.get_map();
   const LockValue* lock = find_anchor_lock();
@@ -172,8 +174,46 @@ void Intent::restart_orphan() {
   enter_phase(Phase::kAwaitingFirstUnlock);
   skip_lost_blocks();
   if (value_.offset + position_ < own_block_ * kBlockSize) return;
+  enter_phase(Phase::kCheckingOwnLock);
+}
+
+// The lost coordinator's kConfirmLock may still arrive, so a tentative lock ends in the step that
+// finds it.
+bool Intent::check_own_lock() {
+  if (const LockValue* lock = find_anchor_lock(); lock == nullptr || lock->is_tentative != 0) {
+    record_probe("controller.orphan_not_confirmed");
+    return unlock_anchor();
+  }
   enter_phase(Phase::kCheckingLocks);
   claim_pool_space();
+  return true;
+}
+
+// Requests in other homes may be waiting for the locks, so the timeout always runs.
+void Intent::send_challenge() {
+  challenge_.emplace(home_.shard, *request_,
+                     [&home = home_](Challenge::State) { home.schedule_full_run(); });
+  challenge_->start_timeout();
+}
+
+// With all blocks locked, every write that this one replaces was submitted before the challenge.
+bool Intent::await_confirmation() {
+  if (is_rule_enabled("confirm_senders")) {
+    if (!challenge_) send_challenge();
+    if (challenge_->get_state() == Challenge::State::kFailed) {
+      refuse_request(IoStatus::kUnconfirmed);
+      return true;
+    }
+    if (challenge_->get_state() == Challenge::State::kPending) {
+      // A fence waits for this intent, and its host may be the silent one.
+      const IoStatus status = home_.shard.router.check_permission(*request_);
+      if (status != IoStatus::kOk) refuse_request(status);
+      return status != IoStatus::kOk;
+    }
+  }
+  enter_phase(is_rule_enabled("confirm_locks_before_applying") ? Phase::kConfirmingLocks
+                                                               : Phase::kStoringPayload);
+  return true;
 }
 
 // Ends a write whose intent is not stored yet.
@@ -181,8 +221,9 @@ void Intent::refuse_request(IoStatus status) {
   record_probe("controller.intent_refused");
   home_.shard.router.finish_request(*take_request(), status);
   // An earlier attempt may have locked the part at position_.
-  value_.length = std::min(value_.length, position_ + kBlockSize);
-  enter_phase(phase_ == Phase::kStaging ? Phase::kUnlockingParts : Phase::kDeleting);
+  if (phase_ < Phase::kAwaitingConfirmation)
+    value_.length = std::min(value_.length, position_ + kBlockSize);
+  enter_phase(phase_ >= Phase::kStaging ? Phase::kUnlockingParts : Phase::kDeleting);
   unstaged_length_ = 0;  // No payload is stored.
 }
 
@@ -195,7 +236,11 @@ bool Intent::take_step() {
     case Phase::kCheckingSpace:
       return run_parts(PartOperation::kCheckSpace, value_.length, Phase::kStaging);
     case Phase::kStaging:
-      return run_parts(PartOperation::kStage, value_.length, Phase::kStoringPayload);
+      return run_parts(PartOperation::kStage, value_.length, Phase::kAwaitingConfirmation);
+    case Phase::kAwaitingConfirmation:
+      return await_confirmation();
+    case Phase::kConfirmingLocks:
+      return run_parts(PartOperation::kConfirmLock, value_.length, Phase::kStoringPayload);
     case Phase::kStoringPayload:
       return store_payload();
     case Phase::kAwaitingCommit:
@@ -203,6 +248,8 @@ bool Intent::take_step() {
       return true;
     case Phase::kAwaitingFirstUnlock:
       return await_first_unlock();
+    case Phase::kCheckingOwnLock:
+      return check_own_lock();
     case Phase::kCheckingLocks:
       return run_parts(PartOperation::kCheckLock, value_.length, Phase::kLoadingPayload);
     case Phase::kLoadingPayload:
@@ -281,15 +328,6 @@ bool Intent::run_parts(PartOperation operation, uint32_t length, Phase next_phas
     if (is_orphan() && phase_ < Phase::kApplying && attempt_->status == IoStatus::kDataLost) {
       record_probe("controller.orphan_not_staged");
       enter_phase(Phase::kUnlockingAnchor);
-      return true;
-    }
-    if (attempt_->status == IoStatus::kUnconfirmed) {
-      attempt_ = nullptr;
-      // The first refusal may be due to an old estimate of that shard's clock, which it has
-      // renewed.
-      if (std::exchange(unconfirmed_position_, position_) == position_) {
-        refuse_request(IoStatus::kUnconfirmed);
-      }
       return true;
     }
     const IoStatus refusal =
@@ -450,10 +488,6 @@ void Intent::send_part(PartOperation operation) {
   const PartHeader part{id.anchor_block, static_cast<MapVersion>(id.map_version), operation,
                         static_cast<uint16_t>(is_damaged), write_span_};
   PeerLink& link = context.get_peer_link(slice.home->shard);
-  if (operation == PartOperation::kStage) {
-    header.shard_time = link.convert_time(request_->header.shard_time);
-    header.refusal_count = request_->header.refusal_count;
-  }
   std::byte* output = link.send_request(MessageType::kPartRequest, header,
                                         sizeof part + block_count * sizeof(uint32_t) + data.size(),
                                         home_.bind_callback(handle_reply));

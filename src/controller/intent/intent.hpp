@@ -3,12 +3,14 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <set>
 #include <vector>
 
 #include "controller/intent/control_blocks.hpp"
 #include "controller/intent/lock_table.hpp"
 #include "controller/replication/peer_messages.hpp"
+#include "controller/request/challenge_table.hpp"
 #include "controller/request/request.hpp"
 
 namespace symblock {
@@ -46,7 +48,10 @@ class Intent {
     return lock.intent == value_.id && lock.first_block == own_block_;
   }
   // Returns the host's request if it is still unanswered.
-  Request* take_request() { return std::exchange(request_, nullptr); }
+  Request* take_request() {
+    challenge_.reset();
+    return std::exchange(request_, nullptr);
+  }
 
   // Takes every step that is possible now. Returns true once the intent is finished.
   bool advance();
@@ -56,9 +61,12 @@ class Intent {
     kCheckingEdges,
     kCheckingSpace,
     kStaging,
+    kAwaitingConfirmation,
+    kConfirmingLocks,
     kStoringPayload,
     kAwaitingCommit,
     kAwaitingFirstUnlock,
+    kCheckingOwnLock,
     kCheckingLocks,
     kLoadingPayload,
     kApplying,
@@ -95,12 +103,15 @@ class Intent {
   void enter_phase(Phase phase);
   void handle_losses();
   void restart_orphan();
+  void send_challenge();
   void refuse_request(IoStatus status);
   // Each returns whether it made progress.
   bool take_step();
+  bool await_confirmation();
   bool store_payload();
   bool run_parts(PartOperation operation, uint32_t length, Phase next_phase);
   bool await_first_unlock();
+  bool check_own_lock();
   bool unlock_anchor();
   bool delete_blocks();
   // Advances position_ to the next block that the write covers only partly, or to its end.
@@ -136,9 +147,9 @@ class Intent {
   uint32_t single_block_read_end_ = 0;
   std::set<uint64_t> damaged_blocks_;  // The volume's blocks whose payload is corrupt.
   uint32_t position_ = 0;              // The bytes of the write that the phase has finished.
-  uint32_t unconfirmed_position_ = 0;  // Of the last part that got IoStatus::kUnconfirmed.
   WriteVersion awaited_version_ = 0;
   std::shared_ptr<Attempt> attempt_;
+  std::optional<Challenge> challenge_;
 };
 
 }  // namespace symblock

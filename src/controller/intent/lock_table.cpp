@@ -89,8 +89,11 @@ bool LockTable::is_part_locked(const Request& part) const {
 }
 
 void LockTable::append_staged_part(const Request& part) {
-  const LockValue lock{part.get_intent_id(), part.first_block, part.block_count,
-                       part.part.write_span};
+  const LockValue lock{.intent = part.get_intent_id(),
+                       .first_block = part.first_block,
+                       .block_count = part.block_count,
+                       .write_span = part.part.write_span,
+                       .is_tentative = is_rule_enabled("orphan_needs_confirmed_lock") ? 1U : 0U};
   // An earlier attempt had another length if a split or a merge has followed it.
   if (const LockValue* held = find_lock(lock.intent, lock.first_block);
       held != nullptr && held->block_count != lock.block_count) {
@@ -111,6 +114,27 @@ void LockTable::append_staged_part(const Request& part) {
                      fill_block);
 }
 
+void LockTable::confirm_locks(const Request& part) {
+  for (LockValue& lock : locks_) {
+    if (lock.is_tentative == 0 || lock.intent != part.get_intent_id() ||
+        !get_range(lock).is_overlapping(part.get_range())) {
+      continue;
+    }
+    lock.is_tentative = 0;
+    const BlockAddress address = lock.get_address();
+    const bool was_exposed =
+        writer_.is_auxiliary_block_exposed(address, home_.cache.get_last_version());
+    append_lock_block(lock);
+    if (was_exposed) writer_.expose_block(address, home_.cache.get_last_version());
+  }
+}
+
+void LockTable::append_lock_block(const LockValue& lock) {
+  log_.append_control_block(
+      {.volume_id = lock.intent.volume_id, .first_block = lock.get_address().block_index},
+      get_value_bytes(lock));
+}
+
 void LockTable::append_lock(LockValue lock) {
   const auto is_containing = [&](const LockValue& held) {
     return held.intent == lock.intent && held.first_block <= lock.first_block &&
@@ -127,9 +151,7 @@ void LockTable::append_lock(LockValue lock) {
   const bool is_replacement = erase_lock(locks_, lock.get_address());
   locks_.push_back(lock);
   home_.request_full_run();
-  log_.append_control_block(
-      {.volume_id = lock.intent.volume_id, .first_block = lock.get_address().block_index},
-      get_value_bytes(lock));
+  append_lock_block(lock);
   // A lock grows after a merge. The pool may have the old one, so the unlock must go there too.
   if (is_replacement && is_rule_enabled("expose_replaced_lock")) {
     record_probe("controller.lock_replaced");

@@ -25,6 +25,8 @@ class LockTable {
 
   // Logs the lock of a kStage request, and its data.
   void append_staged_part(const Request& part);
+  // Logs that the locks of a kConfirmLock request are no longer tentative.
+  void confirm_locks(const Request& part);
   void append_lock(LockValue lock);
   void append_unlock(LockValue lock);
   // Deletes auxiliary blocks of `intent`.
@@ -38,6 +40,8 @@ class LockTable {
   void clear_new_unlock() { has_new_unlock_ = false; }
 
  private:
+  void append_lock_block(const LockValue& lock);
+
   std::vector<LockValue> locks_;
   HomeContext& home_;
   ReplicatedLog& log_;

@@ -65,12 +65,12 @@ void PeerLink::run_barrier_callbacks(uint64_t barrier_number, IoStatus status) {
 void PeerLink::send_probe() { request_barrier(); }
 
 std::byte* PeerLink::send_request(MessageType type, IoRequest header, size_t extra_size,
-                                  ReplyCallback callback) {
+                                  ReplyCallback callback, const ReplyTarget& origin) {
   Channel* channel = get_channel();
   if (channel == nullptr) return nullptr;
   header.tag = next_tag_++;
   const uint32_t cost = std::max(kBlockSize, get_request_cost(header.operation, header.length));
-  requests_.emplace(header.tag, PendingRequest{std::move(callback), cost});
+  requests_.emplace(header.tag, PendingRequest{std::move(callback), cost, origin});
   request_bytes_ += cost;
   const size_t body_size = sizeof header + extra_size;
   if (type != MessageType::kIoRequest) {
@@ -101,6 +101,11 @@ bool PeerLink::handle_reply(const Message& message) {
   if (message.type == MessageType::kShardFlushReply) {
     return context_.flush_coordinator.get_sender().handle_replies(get_shard(), body);
   }
+  if (message.type == MessageType::kWriteChallenge) {
+    const auto challenge = consume_value<WriteChallenge>(body);
+    if (challenge) relay_challenge(*challenge);
+    return challenge.has_value();
+  }
   const auto reply = consume_value<IoReply>(body);
   if (message.type != MessageType::kIoReply || !reply) return false;
   handle_io_reply(*reply, body);
@@ -124,15 +129,21 @@ void PeerLink::handle_ack(const MirrorAck& ack) {
   if (!had_window && has_window()) context_.has_new_space = true;
 }
 
-ShardTime PeerLink::convert_time(ShardTime own_time) const {
-  // The rates of the two clocks may differ by a sixteenth.
-  const auto interval = static_cast<int64_t>(own_time - own_reply_time_);
-  return peer_reply_time_ + interval - std::abs(interval / 16);
+void PeerLink::relay_challenge(const WriteChallenge& challenge) {
+  const auto entry = requests_.find(challenge.tag);
+  if (entry == requests_.end()) return;
+  const auto relay_answer = [this, challenge](Challenge::State state) {
+    if (Channel* channel = find_channel()) {
+      channel->send(MessageType::kWriteConfirmation,
+                    WriteConfirmation{challenge, state == Challenge::State::kConfirmed ? 1U : 0U});
+    }
+  };
+  PendingRequest& request = entry->second;
+  request.challenge =
+      std::make_unique<Challenge>(context_, request.origin, challenge.time, relay_answer);
 }
 
 void PeerLink::handle_io_reply(const IoReply& reply, ByteSpan body) {
-  peer_reply_time_ = reply.shard_time;
-  own_reply_time_ = context_.router.get_recent_writes().read_clock();
   context_.router.observe_logical_time(reply.logical_time);
   auto entry = requests_.extract(reply.tag);
   if (!entry) return;

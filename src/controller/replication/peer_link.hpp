@@ -9,6 +9,7 @@
 
 #include "controller/replication/link.hpp"
 #include "controller/replication/peer_messages.hpp"
+#include "controller/request/challenge_table.hpp"
 #include "controller/request/scheduler.hpp"
 
 namespace symblock {
@@ -68,16 +69,17 @@ class PeerLink final : public Link {
   void remove_witnessed_slice() { --witnessed_slice_count_; }
 
   // Sends `header` with a new tag, and returns the `extra_size` bytes that follow it for the caller
-  // to fill. Returns null, without calling `callback`, if there is no channel.
+  // to fill. Returns null, without calling `callback`, if there is no channel. The challenges of a
+  // forwarded write go to its `origin`.
   std::byte* send_request(MessageType type, IoRequest header, size_t extra_size,
-                          ReplyCallback callback);
-  // Returns a time that the peer's clock had reached when this shard's showed `own_time`.
-  [[nodiscard]] ShardTime convert_time(ShardTime own_time) const;
+                          ReplyCallback callback, const ReplyTarget& origin = {});
 
  private:
   struct PendingRequest {
     ReplyCallback callback;
     uint32_t cost = 0;
+    ReplyTarget origin;
+    std::unique_ptr<Challenge> challenge;
   };
 
   bool handle_reply(const Message& message) override;
@@ -87,6 +89,7 @@ class PeerLink final : public Link {
 
   void handle_ack(const MirrorAck& ack);
   void handle_io_reply(const IoReply& reply, ByteSpan body);
+  void relay_challenge(const WriteChallenge& challenge);
   Waiter pop_waiter();
   void run_barrier_callbacks(uint64_t barrier_number, IoStatus status);
 
@@ -107,9 +110,6 @@ class PeerLink final : public Link {
   std::map<uint64_t, PendingRequest> requests_;
   uint64_t next_tag_ = 1;
   size_t request_bytes_ = 0;
-  // The clocks at the sending and at the receipt of the last IoReply.
-  ShardTime peer_reply_time_ = 0;
-  ShardTime own_reply_time_ = 0;
 };
 
 }  // namespace symblock

@@ -94,6 +94,7 @@ enum class PartOperation : uint16_t {
   kStage = 6,        // Locks the blocks of a write or a trim, and stores the data beside the lock.
   kReadStaged = 7,   // Reads the staged data of the IoRequest's blocks, up to the end of one lock.
   kCheckLock = 8,    // Fails with kDataLost unless the intent has locked every block of the range.
+  kConfirmLock = 9,  // The intent's locks in the range are no longer tentative.
 };
 
 // kPartRequest: an IoRequest, this, and then the IoRequest's payload. The answer is a kIoReply.

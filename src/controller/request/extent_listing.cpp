@@ -135,10 +135,8 @@ class ShardListing final : public Listing {
   bool start_parts() override {
     // The trim sends nothing for the empty extents, where a delayed write may still arrive.
     if (const auto* volume = context.router.find_volume(request.volume_id);
-        volume != nullptr && is_for_trim()) {
-      const BlockRange range{request.volume_id, request.offset / kBlockSize,
-                             uint64_t{request.length} * kBlocksPerExtent};
-      context.router.get_recent_writes().record_long_trim(volume->writers, range, request);
+        volume != nullptr && is_for_trim() && is_rule_enabled("listing_is_write")) {
+      context.router.get_recent_writes().record_volume_write(volume->writers, request.writer_id);
     }
     boost::container::flat_map<ShardId, std::vector<uint32_t>> base_indexes;
     const ClusterMap& map = context.get_map();
@@ -185,6 +183,9 @@ class ShardListing final : public Listing {
     for (const HomePointer& home : homes_) {
       for (const LogRecord& record : home->cache.get_log()) add_range(get_range(record.header));
       for (const LockValue& lock : home->get_locks()) add_range(get_range(lock));
+      if (!is_rule_enabled("list_held_writes")) continue;
+      home->get_executor().get_held_writes().for_each_write(
+          [&](const Request& write) { add_range(write.get_range()); });
     }
     const DirtyVolumeIndex& index = context.cache.dirty_volumes;
     for (auto entry = index.lower_bound({request.volume_id, 0});

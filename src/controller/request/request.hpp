@@ -35,6 +35,13 @@ struct Fetch {
 // The state of a write's kPoolCheckSpace. After kFailed the home asks again.
 enum class SpaceVerdict : uint8_t { kPending, kFits, kNoSpace, kDeferred, kFailed };
 
+class HeldWrite;
+
+// The shard's other components need not know that class.
+struct HeldWriteDeleter {
+  void operator()(HeldWrite* write) const;
+};
+
 struct Request {
   using AgeHook =
       boost::intrusive::set_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
@@ -57,12 +64,16 @@ struct Request {
   std::shared_ptr<SpaceVerdict> space_verdict;    // Shared with the reply's callback.
   std::unique_ptr<SpaceReservation> reservation;  // Only while it waits for pool or cache space.
   AgeHook age_hook;
+  std::unique_ptr<HeldWrite, HeldWriteDeleter> hold;  // Null unless its home holds it.
 
   [[nodiscard]] bool is_queued() const { return queue_hook.is_linked() || age_hook.is_linked(); }
   [[nodiscard]] bool is_part() const { return part.operation != PartOperation{}; }
   [[nodiscard]] bool is_read_only() const { return !is_mutation(header.operation); }
   [[nodiscard]] bool is_aligned() const {
     return (header.offset | header.length) % kBlockSize == 0;
+  }
+  [[nodiscard]] bool is_within_slice(const Slice& slice) const {
+    return block_count <= count_blocks_in_slice(slice, key);
   }
   [[nodiscard]] bool is_fua() const {
     return (header.flags & kIoFua) != 0 && policy != WritePolicy::kBatteryBacked &&

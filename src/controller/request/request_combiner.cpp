@@ -56,7 +56,7 @@ void RequestCombiner::send_leader(Group& group) {
   Request& leader = group.waiting_requests.back();
   IoRequest header = leader.header;
   const bool has_other_writers =
-      !leader.is_read_only() &&
+      !leader.is_read_only() && is_rule_enabled("leader_with_other_writers_conflicts") &&
       std::ranges::any_of(group.waiting_requests, [&](const Request& request) {
         return request.header.writer_id != header.writer_id;
       });

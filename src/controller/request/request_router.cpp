@@ -188,12 +188,6 @@ void RequestRouter::route_request(Request& request) {
   request.read_sequence = 0;
   request.fetch.state = Fetch::State::kNone;
   request.space_verdict = nullptr;
-  // Another epoch may have another clock. The writers of a hot range must race to get combined.
-  if (request.header.refusal_time != 0 &&
-      (context_.get_map().get_slice(request.key).epoch > request.map_version ||
-       request.reply.is_range_hot != 0)) {
-    request.header.refusal_time = 0;
-  }
   if (SliceHome* home = context_.slices.find_home(request.key)) {
     if (!request.is_read_only() && !request.is_part() &&
         request.header.request_id - request.header.watermark >
@@ -238,7 +232,7 @@ IoStatus RequestRouter::send_to_home(const Request& request, IoRequest header,
   if (link.get_request_bytes() > max_forwarded_bytes_) return IoStatus::kRetry;
   ++header.hop_count;
   std::byte* output = link.send_request(MessageType::kIoRequest, header, request.payload.size(),
-                                        std::move(callback));
+                                        std::move(callback), request.reply);
   if (output == nullptr) return IoStatus::kRetry;
   record_probe("controller.request_forwarded");
   store_bytes(output, request.payload);
@@ -289,6 +283,7 @@ void RequestRouter::finish_request(Request& request, IoStatus status) {
 }
 
 void RequestRouter::release_request(Request& request) {
+  request.hold = nullptr;
   request.queue_hook.unlink();
   request.age_hook.unlink();
   request.fetch_hook.unlink();
@@ -316,9 +311,6 @@ void RequestRouter::handle_map(const ClusterMap* previous) {
              entry.writers};
   };
   map.volumes->for_each_change(find_table(previous, &ClusterMap::volumes), update_volume);
-  if (previous == nullptr || previous->sessions != map.sessions) {
-    recent_writes_.record_session_change();
-  }
   if (previous == nullptr || previous->nodes != map.nodes) {
     context_.intent_budget.handle_map(map);
     max_forwarded_bytes_ =

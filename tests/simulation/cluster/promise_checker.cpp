@@ -352,6 +352,8 @@ bool PromiseChecker::is_error_justified(const HostRequest& request) const {
       return deleted_volumes_.contains(request.volume.id);
     case EACCES:
       return request.may_be_denied;
+    case ECANCELED:
+      return request.writer != nullptr;
     case ESHUTDOWN:
       return closed_sessions_.contains(request.session_id);
     case ENOSPC:

@@ -171,6 +171,10 @@ void SimulatedHost::submit(const RequestPointer& request) {
   });
 }
 
+Client& SimulatedHost::get_client() { return *instance_->client; }
+void SimulatedHost::post_task(std::function<void()> task) {
+  instance_->reactor.post(std::move(task));
+}
 Process& SimulatedHost::get_process() { return instance_->process; }
 AdminClient& SimulatedHost::get_admin_client() { return instance_->admin_client; }
 SessionId SimulatedHost::get_session_id() const { return instance_->client->get_session_id(); }

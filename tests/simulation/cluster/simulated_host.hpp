@@ -45,6 +45,9 @@ class SimulatedHost {
   // These require a host that is ready.
   [[nodiscard]] SessionId get_session_id() const;
   [[nodiscard]] MapPointer get_map() const;
+  Client& get_client();
+  // Runs `task` in the host's event loop.
+  void post_task(std::function<void()> task);
   // The request never completes if the host is killed first.
   void submit(const RequestPointer& request);
 

@@ -113,9 +113,7 @@ TEST(Grants, RevocationAppliesToCombinedRequests) {
       Scenario::require(request->error == EACCES, "a denial");
       finish_scenario(scenario);
     };
-    ClusterOptions options = make_hot_range_options(2);
-    EXPECT_EQ(run_script(script, options, 1), "");
-    options.client.extra_refusal_count = kMaxRefusalCount;  // The home refuses no leader.
+    const ClusterOptions options = make_hot_range_options(2);
     EXPECT_EQ(run_script(script, options, 1), "");
     EXPECT_EQ(run_script(script, options, 1, "check_followers"), "script: expected a denial");
   }

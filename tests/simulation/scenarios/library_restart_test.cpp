@@ -1,10 +1,8 @@
 // Host 0 is a library process that stops with a write in flight, and host 1 is its successor.
-#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "base/test_hooks.hpp"
 #include "simulation/scenarios/delayed_write.hpp"
-#include "simulation/scenarios/expected_failure.hpp"
 #include "simulation/scenarios/hot_range.hpp"
 
 namespace symblock::simulation {
@@ -99,7 +97,7 @@ TEST(LibraryRestart, DelayedWriteDoesNotReplaceThatOfAnOlderSession) {
 }
 
 TEST(LibraryRestart, DelayedWriteDoesNotReplaceATrimThatSkipsItsEmptyExtent) {
-  run_on_both_transports("confirm_senders", [](Scenario& scenario) {
+  run_on_both_transports("listing_is_write", [](Scenario& scenario) {
     start_library(scenario, 0);
     scenario.read(0);  // Gets the home's shard_time.
     FrameTrap& trap = add_write_trap(scenario);
@@ -130,17 +128,27 @@ RequestPointer submit_write_up_to(Scenario& scenario, uint64_t last_block, uint6
   return scenario.submit(0, kWrite, last_block + 1 - block_count, block_count);
 }
 
-// Returns the trap of the attempt of a write of host 0 that follows two refusals.
+// Holds the next write or confirmation of host 0.
+FrameTrap& add_write_message_trap(Scenario& scenario) {
+  const std::string host = scenario.get_host(0).get_name();
+  return scenario.add_trap([host](const Frame& frame) {
+    return match_frames(MessageType::kWriteConfirmation, host)(frame) ||
+           (match_frames(MessageType::kIoRequest, host)(frame) &&
+            load_value<IoRequest>(frame.body.data()).operation == IoOperation::kWrite);
+  });
+}
+
+// Returns the trap of the confirmation of a write of host 0 that host 1 has overtaken.
 FrameTrap& delay_racing_write(Scenario& scenario, uint64_t block, uint64_t block_count = 1) {
   scenario.write(0, block);
   submit_write_up_to(scenario, block, block_count);
-  for (uint32_t count = 0;; ++count) {
-    FrameTrap& trap = add_write_trap(scenario);
-    scenario.wait_for_trap(trap);
-    if (count == kRacingRefusalCount) return trap;
-    scenario.write(1, block);
-    scenario.release_trap(trap);
-  }
+  FrameTrap& write_trap = add_write_trap(scenario);
+  scenario.wait_for_trap(write_trap);
+  scenario.write(1, block);
+  scenario.release_trap(write_trap);
+  FrameTrap& trap = add_write_message_trap(scenario);
+  scenario.wait_for_trap(trap);
+  return trap;
 }
 
 // Ends host 0, whose write `trap` holds until host 1 has written kBlock.
@@ -166,25 +174,26 @@ TEST(LibraryRestart, RaceForAnotherBlockDoesNotExemptAHotBlock) {
   run_scenario({}, script, make_hot_range_options(2));
 }
 
-// Holds each attempt of a write of host 0 to `block` during `action`, and returns their number.
-uint32_t count_write_attempts(Scenario& scenario, uint64_t block,
+// Holds a write of host 0 to `block` and each of its later messages during `action`, and returns
+// their number.
+uint32_t count_write_messages(Scenario& scenario, uint64_t block,
                               const std::function<void()>& action, uint64_t block_count = 1) {
   const RequestPointer write = submit_write_up_to(scenario, block, block_count);
-  uint32_t attempt_count = 0;
-  FrameTrap* trap = &add_write_trap(scenario);
+  uint32_t message_count = 0;
+  FrameTrap* trap = &add_write_message_trap(scenario);
   while (!write->is_complete) {
-    Scenario::require(++attempt_count < 2 * kMaxRefusalCount, "a write that does not starve");
+    Scenario::require(++message_count < 10, "a write that does not starve");
     scenario.wait_for_trap(*trap);
     action();
     scenario.release_trap(*trap);
-    trap = &add_write_trap(scenario);
+    trap = &add_write_message_trap(scenario);
     scenario.run_for(kShortDelay);
   }
   scenario.release_trap(*trap);
-  return attempt_count;
+  return message_count;
 }
 
-// Two refusals would exempt the write. The trims begin or end in its extent, or are far from it.
+// The trims begin or end in the write's extent, or are far from it.
 TEST(LibraryRestart, LongTrimOfOtherBlocksCausesNoRefusal) {
   constexpr uint64_t kTrimBlockCount = kMaxRequestSize / kBlockSize + 1;
   constexpr uint64_t kWrittenBlock = kTrimBlockCount + 2 * kBlocksPerExtent;
@@ -195,46 +204,20 @@ TEST(LibraryRestart, LongTrimOfOtherBlocksCausesNoRefusal) {
       const auto trim_blocks = [&] {
         scenario.wait_for(scenario.submit(1, kTrim, first_block, kTrimBlockCount));
       };
-      Scenario::require(count_write_attempts(scenario, kWrittenBlock, trim_blocks) == 1,
-                        "no refusal");
+      Scenario::require(count_write_messages(scenario, kWrittenBlock, trim_blocks) <= 2 &&
+                            test_hooks.probe_counts["client.write_unconfirmed"] == 0,
+                        "one attempt and at most one challenge");
     };
     run_scenario({}, script, make_slow_write_options());
   }
 }
 
-// A race would exempt the range's later writes from the confirmation.
-TEST(LibraryRestart, MoveCountsAsNoRaceOfASoleWriter) {
-  const auto script = [](Scenario& scenario) {
-    start_library(scenario, 0);
-    scenario.write(0);
-    scenario.swap_slice();
-    scenario.run_for(kShortDelay);
-    auto& probe_counts = test_hooks.probe_counts;
-    probe_counts.clear();
-    FrameTrap& trap = scenario.add_trap([](const Frame& frame) {
-      return frame.header.type == MessageType::kIoRequest &&
-             load_value<IoRequest>(frame.body.data()).refusal_count == 1;
-    });
-    const RequestPointer write = scenario.submit(0, kWrite);
-    scenario.wait_for_trap(trap);
-    scenario.swap_slice();
-    scenario.run_for(kShortDelay);
-    scenario.release_trap(trap);
-    scenario.wait_for(write);
-    Scenario::require(probe_counts["client.write_confirmed"] >= kRacingRefusalCount,
-                      "two refusals");
-    if (probe_counts["client.race_recorded"] != 0)
-      throw SimulationFailure("a sole writer is racing");
-  };
-  run_scenario("race_only_within_an_epoch", script, make_slow_write_options());
-}
-
-TEST(LibraryRestart, SoleWriterOfOtherBlocksCausesOnlyOneRefusal) {
+TEST(LibraryRestart, SoleWriterOfOtherBlocksCausesOnlyOneChallenge) {
   const auto script = [](Scenario& scenario) {
     const auto write_other_block = [&] { scenario.write(1, kBlock - 1); };
     write_other_block();
-    Scenario::require(count_write_attempts(scenario, kBlock, write_other_block) <= 2,
-                      "at most one refusal");
+    Scenario::require(count_write_messages(scenario, kBlock, write_other_block) <= 2,
+                      "at most one challenge");
   };
   run_scenario({}, script, make_slow_write_options());
 }
@@ -242,20 +225,21 @@ TEST(LibraryRestart, SoleWriterOfOtherBlocksCausesOnlyOneRefusal) {
 void write_against_new_sessions(uint64_t block_count, Scenario& scenario) {
   const auto write_in_new_session = [&] {
     start_library(scenario, 1);
-    scenario.write(1);
+    const RequestPointer write = scenario.submit(1, kWrite);
+    scenario.run_until([&] { return write->is_complete; }, kShortDelay);
   };
-  count_write_attempts(scenario, kBlock, write_in_new_session, block_count);
+  Scenario::require(count_write_messages(scenario, kBlock, write_in_new_session, block_count) == 2,
+                    "one attempt and one challenge");
+  scenario.finish_scenario();
 }
 
 TEST(LibraryRestart, NewSessionsDoNotStarveAWriteOfTheirBlocks) {
   run_scenario({}, std::bind_front(write_against_new_sessions, 1), make_slow_write_options());
 }
 
-// Expected to fail: each attempt could be that of a process that ended before the new session.
 TEST(LibraryRestart, NewSessionsDoNotStarveAWriteThatTheyOverlapPartly) {
-  expect_known_failure("a write that does not starve",
-                       std::bind_front(write_against_new_sessions, kUncoveredBlockCount),
-                       make_slow_write_options());
+  run_scenario({}, std::bind_front(write_against_new_sessions, kUncoveredBlockCount),
+               make_slow_write_options());
 }
 
 TEST(LibraryRestart, LockOfTheSameProcessCausesNoRefusal) {
@@ -268,7 +252,7 @@ TEST(LibraryRestart, LockOfTheSameProcessCausesNoRefusal) {
         match_frames(MessageType::kPartRequest, {}, scenario.get_home(kNextBlock).get_host()));
     scenario.submit(0, kWrite, kBlock, 2);
     scenario.wait_for_trap(trap);
-    const uint64_t& refusal_count = test_hooks.probe_counts["client.write_confirmed"];
+    const uint64_t& refusal_count = test_hooks.probe_counts["client.write_unconfirmed"];
     const uint64_t initial_count = refusal_count;
     scenario.submit(1, kWrite, kBlock, 2);
     scenario.run_for(kShortDelay);
@@ -297,19 +281,13 @@ TEST(LibraryRestart, SuccessorsWriteDoesNotFollowADelayedLeader) {
     scenario.restart_host(0);
     scenario.finish_scenario();
   };
-  run_scenario("confirm_senders", script, make_hot_range_options(2));
+  run_scenario("leader_with_other_writers_conflicts", script, make_hot_range_options(2));
 }
 
 TEST(LibraryRestart, RacingWriteDoesNotReplaceThatOfANewSession) {
   for (const bool is_slice_swapped : {false, true}) {
     const auto script = [=](Scenario& scenario) {
-      // A third refusal leaves time for the swaps.
-      FrameTrap& late_trap = delay_racing_write(scenario, kBlock, kUncoveredBlockCount);
-      scenario.write(1);
-      scenario.run_for(4 * kShortDelay);
-      scenario.release_trap(late_trap);
-      FrameTrap& trap = add_write_trap(scenario);
-      scenario.wait_for_trap(trap);
+      FrameTrap& trap = delay_racing_write(scenario, kBlock, kUncoveredBlockCount);
       scenario.get_host(0).get_process().set_paused(true);
       if (is_slice_swapped) scenario.swap_slice();
       scenario.wait_for(submit_successor_write(scenario, kBlock));
@@ -321,8 +299,6 @@ TEST(LibraryRestart, RacingWriteDoesNotReplaceThatOfANewSession) {
       scenario.finish_scenario();
     };
     run_scenario({}, script);
-    EXPECT_THAT(run_script(script, make_scenario_options(), 1, "protect_new_sessions"),
-                testing::StartsWith("write_after_close"));
   }
 }
 
@@ -330,55 +306,54 @@ TEST(LibraryRestart, RacingWriteDoesNotReplaceThatOfAnOlderSession) {
   const auto script = [](Scenario& scenario) {
     write_after_process_end(scenario, delay_racing_write(scenario, kBlock));
   };
-  run_scenario("order_refused_writes", script);
+  run_scenario("queue_behind_held_writes", script);
 }
 
-// Expected to fail: a write that was refused twice needs only a recent shard_time.
 TEST(LibraryRestart, RacingWriteDoesNotReplaceThatOfAnOlderSessionToSomeOfItsBlocks) {
   const auto script = [](Scenario& scenario) {
     write_after_process_end(scenario, delay_racing_write(scenario, kBlock, kUncoveredBlockCount));
   };
-  expect_known_failure("write_after_close", script, make_scenario_options());
+  run_scenario("queue_behind_held_writes", script);
 }
 
-// Expected to fail: the refusals of two new epochs make a sole writer's write a racing one.
 TEST(LibraryRestart, WriteThatMetTwoMovesDoesNotReplaceThatOfAnOlderSession) {
   const auto script = [](Scenario& scenario) {
     scenario.write(0);
     submit_write_up_to(scenario, kBlock, kUncoveredBlockCount);
-    for (uint32_t count = 0;; ++count) {
-      FrameTrap& trap = scenario.add_trap([count](const Frame& frame) {
-        return frame.header.type == MessageType::kIoRequest &&
-               load_value<IoRequest>(frame.body.data()).refusal_count == count;
-      });
-      scenario.wait_for_trap(trap);
-      if (count == kRacingRefusalCount) return write_after_process_end(scenario, trap);
+    FrameTrap* trap = &add_write_message_trap(scenario);
+    scenario.wait_for_trap(*trap);
+    for (int count = 0; count < 2; ++count) {
+      scenario.get_host(0).get_process().set_paused(true);
       scenario.swap_slice();
       scenario.run_for(kShortDelay);
-      scenario.release_trap(trap);
+      scenario.release_trap(*trap);
+      scenario.run_for(kShortDelay);
+      trap = &add_write_message_trap(scenario);
+      scenario.get_host(0).get_process().set_paused(false);
+      scenario.run_for(kShortDelay);
+      scenario.wait_for_trap(*trap);
     }
-  };
-  expect_known_failure("write_after_close", script, make_slow_write_options());
-}
-
-TEST(LibraryRestart, RacingWriteWithASlowRoundTripIsRefusedOnlyTwice) {
-  const auto script = [](Scenario& scenario) {
-    scenario.write(0);
-    const RequestPointer write = submit_write_up_to(scenario, kBlock, kUncoveredBlockCount);
-    for (uint32_t count = 0; count <= kRacingRefusalCount; ++count) {
-      FrameTrap& trap = add_write_trap(scenario);
-      scenario.wait_for_trap(trap);
-      scenario.write(1);
-      scenario.run_for(150ms);
-      scenario.release_trap(trap);
-    }
-    add_write_trap(scenario);  // A fourth attempt would never complete.
-    scenario.wait_for(write);
+    write_after_process_end(scenario, *trap);
   };
   run_scenario({}, script, make_slow_write_options());
 }
 
-TEST(LibraryRestart, RunningProcessRepeatsItsRefusedWrite) {
+TEST(LibraryRestart, RacingWriteWithASlowRoundTripIsSentOnce) {
+  const auto script = [](Scenario& scenario) {
+    scenario.write(0);
+    const auto overtake_write = [&] {
+      scenario.submit(1, kWrite);
+      scenario.run_for(150ms);
+    };
+    Scenario::require(
+        count_write_messages(scenario, kBlock, overtake_write, kUncoveredBlockCount) == 2,
+        "one attempt and one challenge");
+    scenario.finish_scenario();
+  };
+  run_scenario({}, script, make_slow_write_options());
+}
+
+TEST(LibraryRestart, RunningProcessConfirmsItsOvertakenWrite) {
   run_on_both_transports({}, [](Scenario& scenario) {
     FrameTrap& trap = delay_write(scenario, false);
     const RequestPointer write = scenario.get_host(0).get_pending_requests().back();

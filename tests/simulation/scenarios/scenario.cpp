@@ -319,11 +319,12 @@ void run_scenario(std::string_view rule, const std::function<void(Scenario&)>& s
     if (failure.empty() || failure.starts_with("script")) continue;
     if (failure.starts_with("timeout") == (rule_kind == RuleKind::kLiveness)) return;
   }
-  // A home also refuses most delayed writes as unconfirmed, but not those with many refusals.
-  if (options.client.extra_refusal_count == 0) {
-    ClusterOptions unconfirmed_options = options;
-    unconfirmed_options.client.extra_refusal_count = kMaxRefusalCount;
-    return run_scenario(rule, script, unconfirmed_options, rule_kind);
+  // A home also drops most delayed writes, because their writers confirm no challenge.
+  if (masking_rule.empty()) {
+    masking_rule = "confirm_senders";
+    run_scenario(rule, script, options, rule_kind);
+    masking_rule = {};
+    return;
   }
   ADD_FAILURE() << "no promise was broken without the rule " << rule << ". " << failure;
 }

@@ -14,8 +14,10 @@ namespace {
 using enum RequestType;
 
 constexpr uint64_t kBlockCount = 2 * kBlocksPerExtent + 2;
-// Three parts are staged, four are applied, and three are unlocked.
-constexpr int kPartRequestCount = 10;
+// Three parts are staged, three are confirmed, four are applied, and three are unlocked.
+constexpr int kPartRequestCount = 13;
+// The anchor's own part has been sent to be applied.
+constexpr int kSecondApplyIndex = 7;
 
 void destroy_caches(Scenario& scenario, uint64_t block) {
   const Slice slice = scenario.get_slice(block);
@@ -87,12 +89,27 @@ TEST_P(StagedWrite, IsAtomicOutsideTheLostRanges) {
   }
 }
 
+// Release 0.3.0 has left locks that do not show whether their write was confirmed.
+TEST_P(StagedWrite, WithoutTentativeLocksIsAtomicOutsideTheLostRanges) {
+  missing_rule = "orphan_needs_confirmed_lock";
+  run_scenario(
+      {}, [](Scenario& scenario) { interrupt_request(scenario, kWrite, GetParam(), [] {}); },
+      make_staged_write_options());
+  missing_rule = {};
+}
+
 INSTANTIATE_TEST_SUITE_P(AtEachPart, StagedWrite, testing::Range(0, kPartRequestCount));
+
+TEST(OrphanedWrite, HasNoTentativeLockOnceAPartIsApplied) {
+  // Without the rule, no lock is confirmed, and this is the request for the last part.
+  const auto script = [](Scenario& scenario) { interrupt_request(scenario, kWrite, 6, [] {}); };
+  run_scenario("confirm_locks_before_applying", script, make_staged_write_options());
+}
 
 TEST(OrphanedWrite, IsAtomicAfterAFaultOfItsNewCoordinator) {
   for (const bool is_second_loss : {false, true}) {
     const auto script = [is_second_loss](Scenario& scenario) {
-      interrupt_request(scenario, kWrite, 4, [&] {
+      interrupt_request(scenario, kWrite, kSecondApplyIndex, [&] {
         FrameTrap& trap = scenario.add_trap(
             match_part_at(PartOperation::kLockAndApply, kBlock + kBlockCount - 1));
         // The last part is not sent if it was lost with the anchor.
@@ -115,7 +132,7 @@ TEST(OrphanedWrite, IsAtomicAfterAFaultOfItsNewCoordinator) {
 TEST(OrphanedWrite, CompletesAroundAStagedBlockThatIsDamagedOnBothReplicas) {
   const auto script = [](Scenario& scenario) {
     FrameTrap& trap = scenario.add_trap(match_part_frames(PartOperation::kReadStaged));
-    interrupt_request(scenario, kWrite, 4, [&] {
+    interrupt_request(scenario, kWrite, kSecondApplyIndex, [&] {
       constexpr uint32_t kIndex = 5;
       scenario.wait_for_trap(trap);
       trap.is_armed = true;

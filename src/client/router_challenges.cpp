@@ -1,0 +1,90 @@
+// The router's part of hold and confirm: each write's evidence, and the answers to challenges.
+#include "base/test_hooks.hpp"
+#include "client/router.hpp"
+
+namespace symblock {
+
+WriterId Router::allocate_writer_id() {
+  return IntegerHash()(IntegerHash()(session_id_) + ++writer_count_) | 1;
+}
+
+bool Router::is_writer_ended(const ClientOperation& operation) {
+  const BlockRequest& request = *operation.request;
+  return request.writer != nullptr ? request.writer->has_ended_ : request.handler->is_abandoned();
+}
+
+void Router::add_evidence(const ClientOperation& operation, IoRequest& header) {
+  const Writer* writer = operation.request->writer;
+  header.writer_id =
+      writer != nullptr && is_rule_enabled("identify_writers") ? writer->get_id() : writer_id_;
+  if (!operation.is_mutation()) return;
+  // The process is running, which says nothing about a front end's client.
+  const ShardTimes& times = writer != nullptr && is_rule_enabled("evidence_per_writer")
+                                ? writer->evidence_
+                                : shard_times_;
+  const auto time = times.find(get_shard_key(operation.home));
+  header.shard_time = time != times.end() ? time->second : 0;
+  if (writer == nullptr && is_writer_ended(operation)) header.shard_time = 0;
+  header.timeout_count = operation.timeout_count;
+}
+
+const Router::Attempt* Router::find_attempt(uint64_t tag) const {
+  const auto index = static_cast<uint32_t>(tag);
+  if (index >= attempts_.size()) return nullptr;
+  const Attempt& attempt = attempts_[index];
+  return attempt.link != nullptr && attempt.tag == tag ? &attempt : nullptr;
+}
+
+const ClientOperation* Router::find_operation(uint64_t tag) const {
+  const Attempt* attempt = find_attempt(tag);
+  return attempt != nullptr ? attempt->operation : nullptr;
+}
+
+bool Router::handle_challenge(Channel& channel, ByteSpan body) {
+  const auto challenge = consume_value<WriteChallenge>(body);
+  if (!challenge) return false;
+  // The reply may have overtaken it as a datagram.
+  const Attempt* attempt = find_attempt(challenge->tag);
+  if (attempt == nullptr || attempt->link->find_channel() != &channel) return true;
+  record_probe("client.write_challenged");
+  attempt->link->record_progress(tick_);
+  const ClientOperation* operation = attempt->operation;
+  if (operation != nullptr) shard_times_[get_shard_key(operation->home)] = challenge->time;
+  Writer* writer = operation != nullptr ? operation->request->writer : nullptr;
+  if (writer != nullptr && is_rule_enabled("confirm_per_writer")) {
+    writer->add_challenge(*challenge);
+  } else {
+    answer_challenge(*challenge,
+                     operation != nullptr && (writer != nullptr || !is_writer_ended(*operation)));
+  }
+  return true;
+}
+
+// A superseded attempt is dropped, so that it delays no other write.
+void Router::answer_challenge(const WriteChallenge& challenge, bool is_writer_running) {
+  const Attempt* attempt = find_attempt(challenge.tag);
+  Channel* channel = attempt != nullptr ? attempt->link->find_channel() : nullptr;
+  if (channel == nullptr) return;
+  channel->send(
+      MessageType::kWriteConfirmation,
+      WriteConfirmation{challenge, is_writer_running && attempt->operation != nullptr ? 1U : 0U});
+}
+
+// A silent client's write would otherwise delay others by ever longer timeouts.
+void Router::repeat_unconfirmed_write(ClientOperation& operation) {
+  record_probe("client.write_unconfirmed");
+  ++operation.timeout_count;
+  Writer* writer = operation.request->writer;
+  if (writer != nullptr && writer->has_challenges() && is_rule_enabled("await_silent_writer")) {
+    writer->unconfirmed_writes_.push_back(&operation);
+  } else {
+    route_operation(operation);
+  }
+}
+
+void Router::resume_write(ClientOperation& operation) {
+  start_timer();
+  route_operation(operation);
+}
+
+}  // namespace symblock

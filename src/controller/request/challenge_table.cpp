@@ -1,0 +1,96 @@
+#include "controller/request/challenge_table.hpp"
+
+#include <algorithm>
+
+#include "base/test_hooks.hpp"
+#include "controller/home/slice_home.hpp"
+#include "controller/shard_context.hpp"
+
+namespace symblock {
+namespace {
+
+// The first timeout of a small write.
+constexpr uint64_t kChallengeTimeoutTickCount = std::chrono::milliseconds(250) / kTickInterval;
+
+}  // namespace
+
+Challenge::Challenge(ShardContext& context, const Request& request, Callback callback)
+    : Challenge(context, request.reply, context.router.get_recent_writes().advance_clock(),
+                std::move(callback)) {
+  record_probe("controller.write_challenged");
+  ++context.metrics.challenge_count;
+  if (is_rule_enabled("double_challenge_timeout")) {
+    timeout_exponent_ = std::min(request.header.timeout_count, ChallengeTable::kMaxTimeoutCount);
+  }
+  if (get_work_class(request.payload.size() / kBlockSize) == WorkClass::kBulk) {
+    timeout_exponent_ += ChallengeTable::kBulkTimeoutExponent;
+  }
+}
+
+Challenge::Challenge(ShardContext& context, const ReplyTarget& target, ShardTime time,
+                     Callback callback)
+    : context_(context),
+      key_(target.channel_id, target.tag),
+      time_(time),
+      callback_(std::move(callback)) {
+  if (!context.admission.is_connected(target)) {
+    finish(State::kFailed);
+    return;
+  }
+  context.challenges.challenges_.insert(*this);
+  context.admission.get_channel(target).send(MessageType::kWriteChallenge,
+                                             WriteChallenge{target.tag, time});
+}
+
+void Challenge::start_timeout() {
+  if (state_ != State::kPending || timeout_hook_.is_linked() ||
+      !is_rule_enabled("time_out_challenges")) {
+    return;
+  }
+  ChallengeTable& table = context_.challenges;
+  expiry_tick_ = table.tick_ + (kChallengeTimeoutTickCount << timeout_exponent_);
+  table.timeouts_.at(timeout_exponent_).push_back(*this);
+}
+
+void Challenge::finish(State state) {
+  key_hook_.unlink();
+  timeout_hook_.unlink();
+  state_ = state;
+  callback_(state);
+}
+
+bool ChallengeTable::handle_confirmation(const Channel& channel, ByteSpan body) {
+  const auto confirmation = consume_value<WriteConfirmation>(body);
+  if (!confirmation || !body.empty()) return false;
+  const auto entry = challenges_.find({channel.get_id(), confirmation->challenge.tag});
+  if (entry != challenges_.end() && (entry->time_ == confirmation->challenge.time ||
+                                     !is_rule_enabled("match_confirmation_to_challenge"))) {
+    entry->finish(confirmation->is_writer_running != 0 ? Challenge::State::kConfirmed
+                                                       : Challenge::State::kFailed);
+  }
+  return true;
+}
+
+void ChallengeTable::handle_close(const Channel& channel) {
+  if (!is_rule_enabled("fail_challenges_at_close")) return;
+  auto entry = challenges_.lower_bound({channel.get_id(), 0});
+  while (entry != challenges_.end() && entry->key_.first == channel.get_id()) {
+    (entry++)->finish(Challenge::State::kFailed);
+  }
+}
+
+bool ChallengeTable::handle_tick() {
+  ++tick_;
+  bool has_timeouts = false;
+  for (auto& challenges : timeouts_) {
+    while (!challenges.empty() && challenges.front().expiry_tick_ <= tick_) {
+      record_probe("controller.challenge_timeout");
+      ++context_.metrics.challenge_timeout_count;
+      challenges.front().finish(Challenge::State::kFailed);
+    }
+    has_timeouts |= !challenges.empty();
+  }
+  return has_timeouts;
+}
+
+}  // namespace symblock

@@ -1,0 +1,95 @@
+// A shard's unanswered challenges: questions whether the writer of a request is still running.
+#pragma once
+
+#include <array>
+#include <boost/intrusive/set.hpp>
+#include <functional>
+#include <utility>
+
+#include "base/intrusive_list.hpp"
+#include "cache/shard_cache.hpp"
+#include "wire/io_messages.hpp"
+#include "wire/messenger.hpp"
+
+namespace symblock {
+
+struct Request;
+struct ShardContext;
+
+// Its construction sends it to the requester, and its destruction discards any later answer.
+class Challenge {
+ public:
+  enum class State : uint8_t {
+    kPending,
+    kConfirmed,
+    kFailed,  // The writer has ended, its connection has closed, or the timeout has expired.
+  };
+  // Runs once, when the state changes, which may be inside the constructor. It must not destroy a
+  // challenge.
+  using Callback = std::function<void(State state)>;
+
+  // For a request that this shard executes. It has no timeout until start_timeout.
+  Challenge(ShardContext& context, const Request& request, Callback callback);
+  // Relays the home's challenge of a forwarded request.
+  Challenge(ShardContext& context, const ReplyTarget& target, ShardTime time, Callback callback);
+
+  [[nodiscard]] State get_state() const { return state_; }
+  // Has no effect if the timeout is running already, or the challenge has been answered.
+  void start_timeout();
+
+ private:
+  friend class ChallengeTable;
+  using Key = std::pair<ChannelId, uint64_t>;  // The request's channel and tag.
+
+  void finish(State state);
+
+  ShardContext& context_;
+  const Key key_;
+  const ShardTime time_;
+  Callback callback_;
+  State state_ = State::kPending;
+  uint32_t timeout_exponent_ = 0;
+  uint64_t expiry_tick_ = 0;
+  boost::intrusive::set_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>
+      key_hook_;
+  ListHook timeout_hook_;
+};
+
+class ChallengeTable {
+ public:
+  // The timeout doubles with each one that the write has had, up to this many times.
+  static constexpr uint32_t kMaxTimeoutCount = 6;
+  // And this many times more for a bulk write, whose confirmation may follow megabytes of others.
+  static constexpr uint32_t kBulkTimeoutExponent = 2;
+
+  explicit ChallengeTable(ShardContext& context) : context_(context) {}
+
+  // Handles a kWriteConfirmation. Returns false if it is malformed.
+  bool handle_confirmation(const Channel& channel, ByteSpan body);
+  void handle_close(const Channel& channel);
+  // Returns whether any timeout is still running.
+  bool handle_tick();
+
+ private:
+  friend class Challenge;
+
+  struct KeyOfChallenge {
+    using type = Challenge::Key;  // NOLINT(readability-identifier-naming)
+    const type& operator()(const Challenge& challenge) const { return challenge.key_; }
+  };
+
+  ShardContext& context_;
+  uint64_t tick_ = 0;
+  boost::intrusive::multiset<Challenge,
+                             boost::intrusive::member_hook<
+                                 Challenge, decltype(Challenge::key_hook_), &Challenge::key_hook_>,
+                             boost::intrusive::key_of_value<KeyOfChallenge>,
+                             boost::intrusive::constant_time_size<false>>
+      challenges_;
+  // By timeout exponent, each in the order of expiry.
+  std::array<IntrusiveList<Challenge, &Challenge::timeout_hook_>,
+             kMaxTimeoutCount + kBulkTimeoutExponent + 1>
+      timeouts_;
+};
+
+}  // namespace symblock

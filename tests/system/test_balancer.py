@@ -9,6 +9,7 @@ import pytest
 from fault_campaign.load import LoadOptions
 from harness import wait_until
 from harness.cluster import find_binary
+from node_metrics import list_values
 from verified_load import LOAD_FAILURE_TIMEOUT, run_verified_loads
 from volume_data import LONG_DESTAGE_AGE, assert_contents, create_filled_volume
 
@@ -109,17 +110,17 @@ def test_top_and_status_name_a_hot_block(cluster):
 
 def test_flushes_are_no_load_on_a_block_and_reach_every_controller(cluster):
     def has_spread_flushes():
-        """The reads and writes are uniform, and show that the balancer gets samples."""
         assert get_balancer(cluster)["hot_blocks"] == []
-        if cluster.run_query("top")["volumes"]:
-            rounds.append(read_counters(cluster, "flushes_total"))
-        return len(rounds) >= 5 and min(rounds[-1].values()) >= 1500
+        flush_counts = list_values(cluster, "flushes_total", 'node="controller-')
+        assert len(flush_counts) == 4
+        return min(flush_counts) >= 3000
 
-    rounds = []
+    # Two thirds of the requests are flushes, and the others are uniform.
     with run_verified_loads(
             cluster, [LoadOptions("uniform", "library", 500)],
             ["--threads=1", "--hosts=1", "--volumes=1", '--set=flush_interval="1ms"']):
-        wait_until(has_spread_flushes, "1,500 flushes at each controller")
+        wait_until(has_spread_flushes, "3,000 flushes at each controller")
+        assert cluster.run_query("top")["volumes"], "the balancer has no samples"
 
 
 def test_top_refreshes_on_a_terminal(cluster):

@@ -107,7 +107,7 @@ def plan_crash(cluster: Target, second: int) -> tuple[list[str], dict[int, Calla
         if log_copies := cluster.find_log_copies():
             return log_copies[0]
         nodes = cluster.get_status()["controllers"]
-        return str(max(nodes, key=lambda node: node["host_ops_total"])["name"])
+        return str(max(nodes, key=lambda node: int(node["host_ops_total"]))["name"])
 
     victims: list[str] = []
     return victims, {second - 1: lambda: victims.append(choose_victim()),

@@ -88,7 +88,9 @@ class CheckpointWriter {
     co_await scheduler_.acquire_cpu_time(kStepCost);
     co_await wait_for_space(
         std::min<uint64_t>(kStepSize, index_.get_checkpoint_size()),
-        std::min<uint64_t>(kStepPageCount, index_.get_cache().get_totals().pageable_count));
+        std::max(
+            std::exchange(blocking_page_count_, 0),
+            std::min<uint64_t>(kStepPageCount, index_.get_cache().get_totals().pageable_count)));
     const uint64_t previous_count = log_.get_open_slot_count();
     cursor = append_step(*cursor);
     append_snapshots(index_.get_cache(), log_, snapshots_);
@@ -132,7 +134,7 @@ class CheckpointWriter {
     for (; position != directory.entries.end() && !is_step_full(); ++position) {
       const auto& [key, entry] = *position;
       CachedExtent* extent = entry.cached.get();
-      if (extent != nullptr && !extent->deferred_operations.empty()) {
+      if (extent != nullptr && extent->has_deferred_work()) {
         for (const ExtentKey& deferred_key : directory.deferred_keys) {
           if (deferred_ids_.size() == kStepPageCount) break;
           deferred_ids_.push_back({directory.base_index, deferred_key});
@@ -141,10 +143,20 @@ class CheckpointWriter {
       }
       if (entry.is_resident() && !index_.get_cache().is_pageable(*extent)) {
         snapshots_.push_back(extent);
-        step_size_ += kMinInlineCost + extent->contents.get_encoded_size();
+        step_size_ += kMinInlineCost + extent->contents.get_encoded_size() +
+                      extent->get_history().size() * kEncodedHistoryEntrySize;
       } else if (entry.is_resident() && extent->is_dirty()) {
+        const uint64_t page_count = count_written_pages({&extent, 1});
+        if (page_count_ + page_count > max_page_count_) {
+          blocking_page_count_ = page_count;
+          break;
+        }
         snapshots_.push_back(extent);
-        ++page_count_;
+        page_count_ += page_count;
+      } else if (const VersionSummary* summary = directory.find_summary(key, entry)) {
+        const ByteVector payload = encode_versioned_pages(make_page_record(key, entry), *summary);
+        log_.append_snapshot(OperationType::kListVersionedPages, directory.base_index, payload);
+        step_size_ += sizeof(LogOperation) + payload.size();
       } else {
         records.push_back(make_page_record(key, entry));
         step_size_ += sizeof(PageRecord);
@@ -167,6 +179,7 @@ class CheckpointWriter {
   size_t step_size_ = 0;
   size_t page_count_ = 0;
   size_t max_page_count_ = 0;
+  uint64_t blocking_page_count_ = 0;  // Of the extent that has not fit, and starts the next step.
   std::vector<CachedExtent*> snapshots_;
   std::vector<ExtentId> deferred_ids_;  // To be loaded before the next step.
 };

@@ -5,11 +5,6 @@
 namespace symblock::pool {
 namespace {
 
-inline uint64_t hash_entry(uint32_t index, BlockEntry entry) {
-  const std::array<uint64_t, 2> input{entry.version, 2 * index + (entry.has_data() ? 1U : 0U)};
-  return XXH3_64bits(input.data(), sizeof input);
-}
-
 BlockEntry get_run_entry(const BlockRun& run, uint32_t index) {
   return {run.version, run.slot == kNoSlot ? kNoSlot : run.slot + index - run.first_index};
 }
@@ -94,6 +89,13 @@ ExpandedExtent Extent::expand_entries(WriteVersion tombstone_floor) const {
     if (run.version > tombstone_floor) expand_run(run, entries);
   }
   return entries;
+}
+
+WriteVersion Extent::find_highest_version() const {
+  WriteVersion version = 0;
+  for (const BlockEntry block : blocks_) version = std::max(version, WriteVersion{block.version});
+  for (const BlockRun& run : tombstones_) version = std::max(version, run.version);
+  return version;
 }
 
 void Extent::set_block(uint32_t index, BlockEntry entry) {

@@ -1,4 +1,4 @@
-// The index of one extent: a version and a slot per stored block, and runs of tombstones.
+// The newest entries of one extent: a version and a slot per stored block, and runs of tombstones.
 #pragma once
 
 #include <array>
@@ -25,6 +25,11 @@ void append_to_runs(std::vector<BlockRun>& runs, uint32_t index, BlockEntry entr
 // `run` lies within the extent.
 void expand_run(const BlockRun& run, ExpandedExtent& entries);
 
+// Returns the term of one block or tombstone in its extent's digest.
+inline uint64_t hash_entry(uint32_t index, BlockEntry entry) {
+  const std::array<uint64_t, 2> input{entry.version, 2 * index + (entry.has_data() ? 1U : 0U)};
+  return XXH3_64bits(input.data(), sizeof input);
+}
 // Returns the extent's term in its replica's digest. `digest` is Extent::get_digest.
 uint64_t hash_extent(const BlockAddress& first_address, uint64_t digest);
 
@@ -45,6 +50,8 @@ class Extent {
   [[nodiscard]] ExpandedExtent expand_entries(WriteVersion tombstone_floor = 0) const;
   // A hash of the versions of the blocks and tombstones, equal on replicas with equal contents.
   [[nodiscard]] uint64_t get_digest() const { return digest_; }
+  // Returns 0 for an empty extent.
+  [[nodiscard]] WriteVersion find_highest_version() const;
   [[nodiscard]] bool is_empty() const { return blocks_.empty() && tombstones_.empty(); }
 
   [[nodiscard]] const BlockBitmap& get_bitmap() const { return bitmap_; }

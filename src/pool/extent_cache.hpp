@@ -2,7 +2,8 @@
 // recently used. It does no I/O: PageLoader reads pages, and append_snapshots writes them.
 #pragma once
 
-#include "pool/extent_directory.hpp"
+#include "map/cluster_map.hpp"
+#include "pool/block_versions.hpp"
 #include "pool/overwritten_blocks.hpp"
 #include "pool/pool_options.hpp"
 #include "pool/segment_table.hpp"
@@ -14,8 +15,8 @@ namespace symblock::pool {
 struct ExtentTotals {
   int64_t block_count = 0;       // Without discarded directories.
   int64_t data_block_count = 0;  // Also without auxiliary blocks.
-  int64_t pageable_count = 0;
-  int64_t inline_size = 0;         // The bytes that the other extents take in a checkpoint.
+  int64_t pageable_count = 0;    // With their history pages.
+  int64_t inline_size = 0;  // The bytes of the other extents and of the summaries in a checkpoint.
   int64_t excess_entry_count = 0;  // Their entries beyond half of the most that stay inline.
   int64_t tombstone_size = 0;      // An upper bound of the usable bytes that tombstones take.
 };
@@ -23,6 +24,14 @@ struct ExtentTotals {
 class ExtentCache {
  public:
   ExtentCache(SegmentTable& segments, const PoolOptions& options);
+
+  // `map` is at least as new as every entry, and stays valid until the next call.
+  void set_map(const ClusterMap& map) { map_ = &map; }
+  // Returns the cuts that decide which older versions the extent keeps.
+  [[nodiscard]] SnapshotCuts get_cuts(const ExtentKey& key) const;
+  // Whether the extent cannot become resident before the first set_map. Pruning is not logged, so
+  // an older map would drop entries that a snapshot needs, or restore those whose slots are reused.
+  [[nodiscard]] bool is_awaiting_map(const CachedExtent& extent) const;
 
   [[nodiscard]] const ExtentTotals& get_totals() const { return totals_; }
   OverwrittenBlocks& get_overwritten_blocks() { return overwritten_blocks_; }
@@ -38,12 +47,13 @@ class ExtentCache {
   }
   // In pages. Pinned extents may exceed it.
   [[nodiscard]] size_t get_capacity() const { return capacity_; }
-  [[nodiscard]] size_t get_dirty_count() const { return dirty_queue_.size(); }
+  [[nodiscard]] size_t get_dirty_count() const { return dirty_page_count_; }
   // An extent with few entries stays resident, and is stored inline by checkpoints. So does an
   // auxiliary one, which is short-lived and which the recovery of a slice lists.
   [[nodiscard]] bool is_pageable(const CachedExtent& extent) const {
     return !is_auxiliary_block(extent.key.first_block) &&
-           extent.contents.get_block_count() + extent.contents.get_tombstones().size() >
+           extent.contents.get_block_count() + extent.contents.get_tombstones().size() +
+                   extent.get_history().size() >
                max_inline_entry_count_;
   }
 
@@ -53,8 +63,10 @@ class ExtentCache {
 
   // Defers the operation unless the extent is resident.
   void apply_operation(CachedExtent& extent, const BlockOperation& operation);
-  // Makes the extent resident, and applies its deferred operations.
-  void install_contents(CachedExtent& extent, Extent contents);
+  // Makes the extent resident, prunes its history, and applies its deferred operations.
+  void install_contents(CachedExtent& extent, Extent contents, HistoryEntries history = {});
+  // Likewise for an extent without a page, with the contents that the replay has restored.
+  void install_restored_contents(CachedExtent& extent);
   // Empties the extent and forgets its page. If it is counted and not resident, its blocks' slots
   // leak: they stay counted until their segments are collected.
   void clear_extent(CachedExtent& extent);
@@ -66,19 +78,24 @@ class ExtentCache {
   }
 
   // These require a resident extent.
-  void assign_entries(CachedExtent& extent, const ExpandedExtent& entries);
-  void set_page(CachedExtent& extent, const PageLocation& page);
+  // Keeps those that hide an entry of the history.
+  void collect_tombstones(CachedExtent& extent, WriteVersion floor);
+  // Drops the entries that no snapshot needs.
+  void prune_history(CachedExtent& extent);
+  void set_pages(CachedExtent& extent, const PageLocation& page,
+                 std::vector<HistoryPage> history_pages = {});
   void count_slots(CachedExtent& extent);
 
   // During a replay all operations are deferred, since a later snapshot may be their base.
   // These restore a snapshot that includes the groups up to `sequence`.
-  void restore_page(ExtentDirectory& directory, DirectoryEntry& entry, const PageRecord& record,
+  void restore_page(ExtentDirectory& directory, DirectoryEntry& entry, PageListing listing,
                     uint64_t sequence);
-  void restore_inline(CachedExtent& extent, Extent contents, uint64_t sequence);
+  void restore_inline(CachedExtent& extent, Extent contents, HistoryEntries history,
+                      uint64_t sequence);
   void end_replay() { is_replaying_ = false; }
   [[nodiscard]] bool is_replaying() const { return is_replaying_; }
 
-  // Returns up to `max_count` extents whose pages should be written now.
+  // Returns extents whose pages should be written now, until they have `max_count` pages.
   [[nodiscard]] std::vector<CachedExtent*> list_writeback_extents(size_t max_count) const;
   // Returns false if it stopped at `max_count` evictions.
   bool evict_extents(size_t max_count);
@@ -89,11 +106,28 @@ class ExtentCache {
   // `sign` is 1 to add the entry to the sums, and -1 to subtract it.
   void update_totals(ExtentDirectory& directory, const ExtentKey& key, const DirectoryEntry& entry,
                      int64_t sign);
+  VersionSummary& edit_summary(const CachedExtent& extent, DirectoryEntry& entry) const;
+  void update_summary(const CachedExtent& extent, DirectoryEntry& entry,
+                      bool may_collect_tombstones) const;
+  void assign_entries(CachedExtent& extent, const ExpandedExtent& entries);
+  // Applies `operation`, unless it is null, and prunes the blocks of `range`.
+  void edit_versions(CachedExtent& extent, IndexRange range, const BlockOperation* operation);
+  // Adjusts the live counts after `operation`, which may be null, has changed a block's entries.
+  void replace_versions(const CachedExtent& extent, uint32_t index, const VersionList& previous,
+                        const VersionList& next, const BlockOperation* operation);
+  void finish_installation(CachedExtent& extent);
+  [[nodiscard]] bool keeps_overwritten_blocks(const BlockOperation& operation) const;
+  size_t& get_page_count(const CachedExtent::Queue& queue) {
+    return &queue == &dirty_queue_ ? dirty_page_count_ : clean_page_count_;
+  }
+  void replace_page(const DirectoryEntry& entry, const PageLocation& previous_page,
+                    const PageLocation& next_page);
   void replace_slot(const DirectoryEntry& entry, uint32_t previous_slot, uint32_t next_slot);
   void put_blocks(CachedExtent& extent, const BlockOperation& operation);
   void keep_overwritten_blocks(const CachedExtent& extent, const BlockOperation& operation);
 
   SegmentTable& segments_;
+  const ClusterMap* map_ = nullptr;
   size_t capacity_;
   size_t max_inline_entry_count_;
   bool is_replaying_ = true;
@@ -102,9 +136,11 @@ class ExtentCache {
   OverwrittenBlocks overwritten_blocks_{segments_};
   ExtentTotals totals_;
   BlockCountChanges block_count_changes_;
-  // The resident, pageable and unpinned extents, least recently used first.
+  // The loaded, pageable and unpinned extents, least recently used first.
   CachedExtent::Queue clean_queue_;
   CachedExtent::Queue dirty_queue_;
+  size_t clean_page_count_ = 0;
+  size_t dirty_page_count_ = 0;
 };
 
 // Holds pins until it is destroyed.

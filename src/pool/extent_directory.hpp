@@ -7,7 +7,7 @@
 #include <list>
 #include <tuple>
 
-#include "pool/extent.hpp"
+#include "pool/page_record.hpp"
 
 namespace symblock::pool {
 
@@ -40,7 +40,7 @@ struct ExtentId {
   friend auto operator<=>(const ExtentId&, const ExtentId&) = default;
 };
 
-// A kPut, kDelete or kErase of the group `sequence`.
+// A put, a deletion or an erasure of the group `sequence`.
 struct BlockOperation {
   uint64_t sequence = 0;
   BlockRun run;
@@ -55,7 +55,8 @@ struct CachedExtent {
 
   ExtentDirectory* directory = nullptr;
   ExtentKey key;
-  Extent contents;                                  // Valid if is_resident.
+  Extent contents;                   // Valid if is_resident or has_newest_entries.
+  std::unique_ptr<History> history;  // Valid if is_resident. Null stands for an empty one.
   std::vector<BlockOperation> deferred_operations;  // Empty if is_resident.
   Queue* queue = nullptr;
   Queue::iterator queue_position;
@@ -65,7 +66,20 @@ struct CachedExtent {
   bool is_resident = false;
   bool is_loading = false;
   bool has_damaged_copy = false;
+  // Its page is loaded without its history pages, and it has no deferred operations.
+  bool has_newest_entries : 1 = false;
+  // What the replay has found depends on the snapshots. If it has no page, `contents` and `history`
+  // are the base of the deferred operations.
+  bool needs_map : 1 = false;
 
+  [[nodiscard]] HistoryEntries get_history(IndexRange range = {}) const {
+    return history == nullptr ? HistoryEntries() : select_entries(history->get_entries(), range);
+  }
+  // Its own page and those of its history.
+  [[nodiscard]] uint32_t get_page_count() const {
+    return 1 + (history == nullptr ? 0 : history->get_page_count());
+  }
+  [[nodiscard]] bool has_deferred_work() const { return !deferred_operations.empty() || needs_map; }
   [[nodiscard]] bool is_dirty() const { return change_count != stored_change_count; }
 };
 
@@ -79,22 +93,31 @@ struct DirectoryEntry {
   PageLocation page;
   uint16_t block_count = 0;
   bool has_tombstones = false;
-  bool is_counted = false;  // The segment table includes the slots of its blocks and its page.
+  bool is_counted : 1 = false;  // The segment table includes the slots of its blocks and its pages.
+  bool has_summary : 1 = false;
 };
 
 // The extents of one replica.
 struct ExtentDirectory {
   using Entries = absl::btree_map<ExtentKey, DirectoryEntry>;
 
+  // `entry` is that of `key`. Returns null if it has no summary.
+  [[nodiscard]] const VersionSummary* find_summary(const ExtentKey& key,
+                                                   const DirectoryEntry& entry) const {
+    return entry.has_summary ? &summaries.at(key) : nullptr;
+  }
+
   uint32_t base_index = 0;
   bool is_discarded = false;  // By a reset of the replica. It remains until its slots are released.
   Entries entries;
-  int64_t block_count = 0;
+  absl::btree_map<ExtentKey, VersionSummary> summaries;
+  int64_t block_count = 0;       // With those of the histories.
   int64_t data_block_count = 0;  // Without auxiliary blocks.
-  uint64_t digest = 0;
-  absl::btree_set<ExtentKey> deferred_keys;   // Those with deferred operations, after the replay.
-  absl::btree_set<ExtentKey> tombstone_keys;  // The extents with tombstones.
-  WriteVersion min_tombstone_version = UINT64_MAX;  // A lower bound.
+  uint64_t digest = 0;           // Of the newest entries.
+  uint64_t history_digest = 0;
+  absl::btree_set<ExtentKey> deferred_keys;         // Those with deferred work, after the replay.
+  absl::btree_set<ExtentKey> tombstone_keys;        // The extents with tombstones.
+  WriteVersion min_tombstone_version = UINT64_MAX;  // A lower bound of the collectable ones.
 };
 
 }  // namespace symblock::pool

@@ -1,38 +1,71 @@
 #include "pool/extent_listing.hpp"
 
+#include "base/test_hooks.hpp"
 #include "wire/extent_list.hpp"
 
 namespace symblock::pool {
 namespace {
 
-void add_replica_extents(const Replica& replica, VolumeId volume_id, ExtentList& extents) {
-  for (auto entry = replica.get_extents().lower_bound(
-           {extents.get_first_extent() * kBlocksPerExtent, volume_id});
-       entry != replica.get_extents().end() && entry->first.volume_id == volume_id &&
-       entry->first.first_block < extents.get_end_extent() * kBlocksPerExtent;
-       ++entry) {
-    const auto& [key, extent] = *entry;
-    if (extent.block_count != 0 || replica.directory->deferred_keys.contains(key)) {
+bool may_have_blocks(const PoolListRequest& request, const DirectoryEntry& entry,
+                     const VersionSummary* summary) {
+  if (request.base_cut_version != 0) {
+    return summary != nullptr && summary->record.changed_version >= request.base_cut_version;
+  }
+  return entry.block_count != 0 ||
+         (request.cut_version != 0 && summary != nullptr && summary->record.block_count != 0);
+}
+
+void add_replica_extents(const ExtentDirectory& directory, const PoolListRequest& request,
+                         ExtentList& extents) {
+  for (auto position = directory.entries.lower_bound(
+           {extents.get_first_extent() * kBlocksPerExtent, request.volume_id});
+       position != directory.entries.end() && position->first.volume_id == request.volume_id &&
+       position->first.first_block < extents.get_end_extent() * kBlocksPerExtent;
+       ++position) {
+    const auto& [key, entry] = *position;
+    if (may_have_blocks(request, entry, directory.find_summary(key, entry)) ||
+        directory.deferred_keys.contains(key)) {
       extents.add_extent(key.first_block / kBlocksPerExtent);
     }
   }
+}
+
+bool has_snapshots(const ClusterMap& map, const PoolListRequest& request) {
+  const auto is_absent_or_found = [&](MapVersion cut_version) {
+    return cut_version == 0 || find_cut(map.get_cuts(request.volume_id), cut_version) != nullptr;
+  };
+  return is_absent_or_found(request.cut_version) && is_absent_or_found(request.base_cut_version);
+}
+
+// The extents of a lost range are unknown, and their reads must fail.
+bool is_snapshot_lost(const BaseSlice& base, const PoolListRequest& request) {
+  const MapVersion cut_version =
+      request.base_cut_version != 0 ? request.base_cut_version : request.cut_version;
+  return cut_version != 0 && base.pool_loss_version >= cut_version &&
+         is_rule_enabled("pool.fail_lost_snapshot");
 }
 
 }  // namespace
 
 bool handle_extent_listing(ShardContext& context, const RequestOrigin& origin, ByteSpan body) {
   const auto request = consume_value<PoolListRequest>(body);
-  if (!request || request->first_extent >= kMaxVolumeSize / kExtentSize) return false;
+  if (!request || request->first_extent >= kMaxVolumeSize / kExtentSize ||
+      request->base_cut_version > request->cut_version) {
+    return false;
+  }
   ExtentList extents(request->first_extent, request->extent_count);
   while (const auto base_index = consume_value<uint32_t>(body)) {
     if (*base_index >= context.get_map().base_slices.size()) return false;
     const PoolReplica* listed = context.find_own_replica(*base_index, origin.map_version);
-    if (listed == nullptr || listed->state != ReplicaState::kInSync) {
+    if (listed == nullptr || listed->state != ReplicaState::kInSync ||
+        !has_snapshots(context.get_map(), *request)) {
       context.send_reply(origin, PoolStatus::kStale);
       return true;
     }
-    if (const Replica* replica = context.find_stored_replica(*base_index)) {
-      add_replica_extents(*replica, request->volume_id, extents);
+    if (is_snapshot_lost(context.get_base(*base_index), *request)) {
+      extents.add_all_extents();
+    } else if (const Replica* replica = context.find_stored_replica(*base_index)) {
+      add_replica_extents(*replica->directory, *request, extents);
     }
   }
   context.send_reply(origin, PoolStatus::kOk, extents.encode());

@@ -3,9 +3,9 @@
 #include <cerrno>
 
 #include "base/test_hooks.hpp"
-#include "map/data_loss.hpp"
 #include "map/drain_transitions.hpp"
 #include "map/rollback.hpp"
+#include "pool/read_listing.hpp"
 
 namespace symblock::pool {
 namespace {
@@ -233,11 +233,12 @@ uint64_t HomeRequests::count_new_blocks(uint32_t base_index, ByteSpan records) c
         context_.get_map().find_volume(header.volume_id) == nullptr) {
       continue;
     }
-    const Extent* extent =
-        replica.find_extent(get_extent_key({header.volume_id, header.first_block}));
+    const ExtentKey key = get_extent_key({header.volume_id, header.first_block});
+    const CachedExtent* extent = replica.find_resident_extent(key);
+    const SnapshotCuts cuts = context_.store.get_index().get_cache().get_cuts(key);
     for (uint32_t offset = 0; offset < header.block_count; ++offset) {
       const uint32_t index = header.first_block % kBlocksPerExtent + offset;
-      if (extent == nullptr || !extent->get_bitmap().test(index)) ++count;
+      if (is_allocating_put(extent, index, header.version, cuts)) ++count;
     }
   }
   return count;
@@ -299,7 +300,8 @@ void HomeRequests::append_blocks(uint32_t base_index, const RecordView& record,
     const BlockAddress address{header.volume_id, header.first_block + offset};
     const BlockData data{record.get_checksum(offset), record.get_block(offset).data()};
     // A home may send a version again after its own copy was damaged.
-    if (has_damaged_block && replica.get_entry(address).version == header.version &&
+    if (has_damaged_block &&
+        replica.find_version(address, header.version).version == header.version &&
         !data.is_intact() && is_rule_enabled("pool.keep_intact_version")) {
       continue;
     }
@@ -336,34 +338,10 @@ Task<> HomeRequests::check_space(RequestOrigin origin, PoolSpaceRequest request)
 
 bool HomeRequests::handle_read(const RequestOrigin& origin, ByteSpan body) {
   const auto request = consume_value<PoolReadRequest>(body);
-  if (!request ||
-      request->first_block % kBlocksPerExtent + request->block_count > kBlocksPerExtent) {
-    return false;
-  }
+  if (!request || !is_valid_read_request(*request)) return false;
   context_.store.get_host_activity().record_read();
   waiting_reads_.push_back({origin, *request});
   return true;
-}
-
-PoolStatus HomeRequests::list_read_blocks(const RequestOrigin& origin,
-                                          const PoolReadRequest& request,
-                                          std::vector<StoredBlock>& blocks) const {
-  const RoutingKey key = get_routing_key(request.volume_id, request.first_block);
-  const uint32_t base_index = get_base_index(key);
-  const PoolStatus status = check_home(origin, key);
-  if (status != PoolStatus::kOk) return status;
-  if (!is_in_sync(base_index)) return PoolStatus::kUnavailable;
-  const Volume* volume = context_.get_map().find_volume(request.volume_id);
-  if (volume == nullptr) return PoolStatus::kOk;
-  if (is_pool_data_lost(context_.get_base(base_index), *volume)) return PoolStatus::kCorrupt;
-  const ExtentKey extent_key = get_extent_key({request.volume_id, request.first_block});
-  const Replica* replica = context_.find_stored_replica(base_index);
-  if (const Extent* extent = replica != nullptr ? replica->find_extent(extent_key) : nullptr) {
-    const uint32_t first_index = request.first_block % kBlocksPerExtent;
-    list_stored_blocks(base_index, extent_key, *extent, blocks, first_index,
-                       first_index + request.block_count);
-  }
-  return PoolStatus::kOk;
 }
 
 Task<> HomeRequests::read_blocks(RequestOrigin origin, PoolReadRequest request) {
@@ -376,13 +354,17 @@ Task<> HomeRequests::read_blocks(RequestOrigin origin, PoolReadRequest request) 
   free_read_states_.pop_back();
   std::vector<StoredBlock>& blocks = state->blocks;
   VerifiedRead& read = state->read;
-  const ExtentId id{get_base_index(get_routing_key(request.volume_id, request.first_block)),
-                    get_extent_key({request.volume_id, request.first_block})};
+  const RoutingKey key = get_routing_key(request.volume_id, request.first_block);
+  const ExtentId id{get_base_index(key), get_extent_key({request.volume_id, request.first_block})};
   PoolStatus status = PoolStatus::kStale;
   while (status == PoolStatus::kStale) {
     blocks.clear();
-    const bool is_loaded = co_await context_.store.get_loader().load_extent(id);
-    status = is_loaded ? list_read_blocks(origin, request, blocks) : PoolStatus::kUnavailable;
+    const bool is_loaded = co_await load_read_extent(context_.store.get_loader(), id, request);
+    status = is_loaded ? check_home(origin, key) : PoolStatus::kUnavailable;
+    if (status == PoolStatus::kOk) {
+      status = is_in_sync(id.base_index) ? list_read_blocks(context_, id, request, blocks)
+                                         : PoolStatus::kUnavailable;
+    }
     if (status != PoolStatus::kOk || !has_data || blocks.empty()) break;
     status = co_await read.read_blocks(context_.store.get_file(), blocks);
   }

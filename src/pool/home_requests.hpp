@@ -79,9 +79,6 @@ class HomeRequests {
   Task<> check_space(RequestOrigin origin, PoolSpaceRequest request);
 
   Task<> read_blocks(RequestOrigin origin, PoolReadRequest request);
-  [[nodiscard]] PoolStatus list_read_blocks(const RequestOrigin& origin,
-                                            const PoolReadRequest& request,
-                                            std::vector<StoredBlock>& blocks) const;
 
   Task<> recover_slice(RequestOrigin origin, RoutingKey slice_key);
   Task<PoolStatus> reconcile_replica(uint32_t base_index);

@@ -8,6 +8,7 @@ namespace {
 constexpr size_t kExtentsPerStep = 16;
 // The disk reads the pages of some while another has the CPU.
 constexpr size_t kVisitingWorkerCount = 4;
+constexpr size_t kKeysPerStep = 512;  // Including those that a step skips.
 constexpr size_t kReplicasPerSweep = 128;
 
 WriteVersion get_tombstone_floor(const Replica& replica) {
@@ -17,7 +18,15 @@ WriteVersion get_tombstone_floor(const Replica& replica) {
 bool is_step_full(const ExtentPins& pins) { return pins.get_extents().size() >= kExtentsPerStep; }
 
 // A cleared extent stays in its directory while another task pins it.
-bool is_cleared(const DirectoryEntry& entry) { return entry.is_empty() && !entry.page.is_valid(); }
+bool is_cleared(const DirectoryEntry& entry) {
+  return entry.is_empty() && !entry.page.is_valid() &&
+         (entry.cached == nullptr || !entry.cached->has_deferred_work());
+}
+
+bool may_collect_tombstones(const ExtentDirectory& directory, const ExtentKey& key) {
+  const auto summary = directory.summaries.find(key);
+  return summary == directory.summaries.end() || summary->second.may_collect_tombstones;
+}
 
 }  // namespace
 
@@ -125,6 +134,33 @@ Task<> IndexSweeper::release_discarded_directories() {
   }
 }
 
+// A load prunes too, so after a restart most of this is done by the count of the live slots.
+Task<> IndexSweeper::prune_histories(Replica& replica) {
+  const MapVersion prune_version = index_.get_prune_version();
+  bool is_complete = true;
+  for (std::optional<ExtentKey> next_key = ExtentKey(); next_key;) {
+    co_await scheduler_.acquire_cpu_time(kExtentCost);
+    ExtentPins pins(index_.get_cache());
+    const auto& summaries = replica.directory->summaries;
+    auto entry = summaries.lower_bound(*next_key);
+    for (size_t count = 0; entry != summaries.end() && !is_step_full(pins) && count < kKeysPerStep;
+         ++entry, ++count) {
+      const auto& [key, summary] = *entry;
+      if (summary.record.pruned_version < index_.get_prune_version(key.volume_id)) {
+        pins.pin_extent(*replica.directory, key);
+      }
+    }
+    next_key = entry == summaries.end() ? std::nullopt : std::optional(entry->first);
+    const bool is_loaded = co_await loader_.load_pinned_extents(pins);
+    is_complete = is_complete && is_loaded;
+    for (CachedExtent* extent : pins.get_extents()) {
+      co_await scheduler_.acquire_cpu_time((1 + extent->get_page_count()) * kExtentCost);
+      if (extent->is_resident) index_.get_cache().prune_history(*extent);
+    }
+  }
+  if (is_complete) replica.pruned_version = prune_version;
+}
+
 bool IndexSweeper::can_collect_tombstones(const Replica& replica) const {
   return !is_checkpointing_ && replica.pin_count == 0;
 }
@@ -139,8 +175,10 @@ Task<> IndexSweeper::collect_tombstones(Replica& replica) {
     ExtentPins pins(index_.get_cache());
     const auto& keys = replica.directory->tombstone_keys;
     auto key = keys.lower_bound(*next_key);
-    for (; key != keys.end() && !is_step_full(pins); ++key) {
-      pins.pin_extent(*replica.directory, *key);
+    for (size_t count = 0; key != keys.end() && !is_step_full(pins) && count < kKeysPerStep;
+         ++key, ++count) {
+      if (may_collect_tombstones(*replica.directory, *key))
+        pins.pin_extent(*replica.directory, *key);
     }
     next_key = key == keys.end() ? std::nullopt : std::optional(*key);
     const bool is_loaded = co_await prepare_step(pins);
@@ -155,7 +193,7 @@ Task<> IndexSweeper::collect_tombstones(Replica& replica) {
         continue;
       }
       record_probe("pool.collect_tombstones");
-      index_.get_cache().assign_entries(*extent, extent->contents.expand_entries(floor));
+      index_.get_cache().collect_tombstones(*extent, floor);
     }
   }
 }
@@ -179,6 +217,10 @@ Task<> IndexSweeper::sweep_replicas() {
     Replica& replica = entry->second;
     if (replica.swept_volume_count != index_.get_deleted_volume_count()) {
       co_await remove_deleted_volumes(replica);
+    }
+    if (replica.pruned_version != index_.get_prune_version() &&
+        !replica.directory->summaries.empty() && is_rule_enabled("pool.sweep_histories")) {
+      co_await prune_histories(replica);
     }
     if (!replica.directory->tombstone_keys.empty()) co_await collect_tombstones(replica);
   }

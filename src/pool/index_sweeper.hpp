@@ -21,7 +21,8 @@ class IndexSweeper {
   // the caller next suspends.
   Task<bool> update_directory(uint32_t base_index, bool loads_tombstones = false);
 
-  // Starts releasing discarded replicas, deleted volumes and the tombstones up to the floors.
+  // Starts releasing discarded replicas, deleted volumes, the histories of deleted snapshots, and
+  // the tombstones up to the floors.
   void start_sweep();
   // A replay may apply a put again that only a tombstone rejects, so a checkpoint must have all.
   void set_checkpointing(bool is_checkpointing) { is_checkpointing_ = is_checkpointing; }
@@ -34,6 +35,7 @@ class IndexSweeper {
   Task<> release_discarded_directories();
   Task<> clear_extents(const ExtentPins& pins);
   Task<> remove_deleted_volumes(Replica& replica);
+  Task<> prune_histories(Replica& replica);
   Task<> collect_tombstones(Replica& replica);
   [[nodiscard]] bool can_collect_tombstones(const Replica& replica) const;
   // Loads the extents, and waits for the CPU time to edit them. Returns false if a page fails.

@@ -12,7 +12,7 @@
 namespace symblock::pool {
 
 inline constexpr uint64_t kPoolMagic = 0x4c4f4f504b4c4253;  // "SBLKPOOL"
-inline constexpr uint32_t kPoolFormatVersion = 3;
+inline constexpr uint32_t kPoolFormatVersion = 4;
 inline constexpr uint32_t kOldestPoolFormatVersion = 1;
 inline constexpr uint32_t kSuperblockCount = 2;
 inline constexpr uint64_t kLogOffset = kSuperblockCount * kBlockSize;
@@ -123,7 +123,31 @@ enum class OperationType : uint32_t {
   kListPages = 13,    // Likewise, for pages of earlier groups.
   // The payload is a bitmap of the segments that are not free, from the segment `slot`.
   kListUsedSegments = 14,
+  // A kPut and a kDelete in a volume with snapshots, so that their replay needs the map.
+  kPutVersion = 15,
+  kDeleteVersion = 16,
+  kEraseVersion = 17,  // Removes only the entries with exactly this version.
+  // Like 11 to 13, for one extent that may differ between its volume and a snapshot.
+  kStoreVersionedExtent = 18,  // The payload ends with `slot` entries of the history.
+  kStoreVersionedPages = 19,   // The PageRecord precedes a HistoryRecord and the history's pages.
+  kListVersionedPages = 20,
 };
+
+constexpr bool is_put(OperationType type) {
+  return type == OperationType::kPut || type == OperationType::kPutVersion;
+}
+
+constexpr bool is_block_erasure(OperationType type) {
+  return type == OperationType::kErase || type == OperationType::kEraseVersion;
+}
+
+constexpr bool stores_pages(OperationType type) {
+  return type == OperationType::kStorePages || type == OperationType::kStoreVersionedPages;
+}
+
+constexpr bool lists_pages(OperationType type) {
+  return type == OperationType::kListPages || type == OperationType::kListVersionedPages;
+}
 
 struct LogOperation {
   OperationType type{};
@@ -159,7 +183,9 @@ struct PageLocation {
   friend bool operator==(const PageLocation&, const PageLocation&) = default;
 };
 
-// Starts the block of a page, and is followed by the encoded extent.
+// Starts the block of a page. In an extent's page the payload is the encoded extent, which a 2-byte
+// count and that many history entries follow. In a history page it is the entries of the blocks
+// from `address` on.
 struct PageHeader {
   BlockAddress address;
   uint32_t base_index = 0;
@@ -172,6 +198,14 @@ struct PageRecord {
   PageLocation page;
   uint16_t block_count = 0;
   uint16_t has_tombstones = 0;
+};
+
+struct HistoryRecord {
+  uint64_t digest = 0;
+  uint32_t block_count = 0;
+  MapVersion changed_version = 0;  // The highest map version among the extent's entries.
+  MapVersion pruned_version = 0;   // The history has only entries that this map version needs.
+  uint32_t reserved = 0;
 };
 
 struct StoredReplicaState {

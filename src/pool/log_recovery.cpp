@@ -160,15 +160,17 @@ class LogReplay {
   std::vector<StoredBlock> list_blocks(const StoredGroup& group) {
     std::vector<StoredBlock> blocks;
     for_each_operation(group.operations, [&](const LogOperation& operation, ByteSpan payload) {
-      while (operation.type == OperationType::kStorePages && !payload.empty()) {
-        const auto record = consume_value<PageRecord>(payload);
-        if (!record || std::ranges::max(record->page.slots) >= segments_.get_slot_count())
-          return false;
-        for (size_t index = 0; index < kPageCopyCount; ++index) {
-          blocks.push_back(get_page_block(record->page, index));
-        }
+      while (stores_pages(operation.type) && !payload.empty()) {
+        auto listing = consume_page_listing(operation.type, payload, segments_.get_slot_count());
+        if (!listing) return false;
+        if (!is_rule_enabled("pool.verify_history_pages")) listing->summary.reset();
+        listing->for_each_new_page([&](const PageLocation& page) {
+          for (size_t index = 0; index < kPageCopyCount; ++index) {
+            blocks.push_back(get_page_block(page, index));
+          }
+        });
       }
-      if (operation.type != OperationType::kPut) return true;
+      if (!is_put(operation.type)) return true;
       for (uint32_t offset = 0; offset < operation.block_count; ++offset) {
         if (uint64_t{operation.slot} + offset >= segments_.get_slot_count()) return false;
         blocks.push_back({{operation.address.volume_id, operation.address.block_index + offset},
@@ -234,10 +236,10 @@ class LogReplay {
   // go first, which builds each directory in key order. The other operations then follow one
   // replica at a time, whose directory fits into the CPU's cache.
   bool replay_operation(uint64_t sequence, const LogOperation& operation, ByteSpan payload) {
-    if (operation.type == OperationType::kPut) log_.replayed_slot_count += operation.block_count;
+    if (is_put(operation.type)) log_.replayed_slot_count += operation.block_count;
     const uint64_t checkpoint_end = log_.superblock.checkpoint_end_sequence;
     if (checkpoint_end == 0) return index_.apply_operation(sequence, operation, payload);
-    if (operation.type == OperationType::kListPages) {
+    if (lists_pages(operation.type)) {
       return sequence > checkpoint_end || index_.apply_operation(sequence, operation, payload);
     }
     ByteVector& operations = postponed_operations_[operation.base_index];

@@ -17,8 +17,7 @@ constexpr int kTicksPerSuperblock = 10;
 constexpr uint64_t kMaxHintedSlotCount = (uint64_t{10} << 30) / kSlotSize;
 
 Duration estimate_application_cost(const LogOperation& operation) {
-  const bool visits_extent =
-      operation.block_count > (operation.type == OperationType::kPut ? 8 : 0);
+  const bool visits_extent = operation.block_count > (is_put(operation.type) ? 8 : 0);
   return visits_extent ? kExtentCost : kLookupCost;
 }
 
@@ -95,14 +94,19 @@ void LogWriter::reserve_metadata(size_t size) {
 }
 
 void LogWriter::append_operation(LogOperation operation, ByteSpan payload) {
+  if ((operation.type == OperationType::kPut || operation.type == OperationType::kDelete) &&
+      !index_.get_cuts(operation.address).empty()) {
+    operation.type =
+        is_put(operation.type) ? OperationType::kPutVersion : OperationType::kDeleteVersion;
+  }
   operation.payload_size = static_cast<uint16_t>(payload.size());
   reserve_metadata(sizeof operation + payload.size());
   MetadataSlot& slot = open_group_.metadata_slots.back();
   std::byte* destination = slot.get_operations() + slot.operations_size;
   store_bytes(store_value(destination, operation), payload);
   slot.operations_size += sizeof operation + payload.size();
-  open_group_.last_put = operation.type == OperationType::kPut ? destination : nullptr;
-  open_group_.has_erasure |= operation.type == OperationType::kErase ||
+  open_group_.last_put = is_put(operation.type) ? destination : nullptr;
+  open_group_.has_erasure |= is_block_erasure(operation.type) ||
                              operation.type == OperationType::kResetReplica ||
                              operation.type == OperationType::kEraseCompletions ||
                              operation.type == OperationType::kEraseMarkers;

@@ -31,6 +31,7 @@ class LogWriter {
   // The next group also raises the superblock's start_version to `version`.
   void set_start_version(MapVersion version) { next_start_version_ = version; }
 
+  // A kPut or a kDelete in a volume with snapshots becomes a kPutVersion or a kDeleteVersion.
   void append_operation(LogOperation operation, ByteSpan payload = {});
   // Here and in append_relocation, `data` is intact or marked as damaged.
   void append_block(uint32_t base_index, const BlockAddress& address, WriteVersion version,
@@ -44,8 +45,9 @@ class LogWriter {
   uint32_t append_page(BlockData data);
   // `payload` describes the index as it is now. Requires can_copy_index.
   void append_snapshot(OperationType type, uint32_t base_index, ByteSpan payload,
-                       const BlockAddress& address = {}) {
-    append_operation({type, base_index, address, durable_position_.sequence}, payload);
+                       const BlockAddress& address = {}, uint32_t history_size = 0) {
+    append_operation({type, base_index, address, durable_position_.sequence, history_size},
+                     payload);
   }
   void append_state(OperationType type, uint32_t base_index, const StoredReplicaState& state);
   void append_completion(const RecordHeader& header);

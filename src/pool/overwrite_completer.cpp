@@ -32,7 +32,11 @@ bool OverwriteCompleter::has_replaced(const StoredBlock& block) const {
   if (!index.is_resident(get_extent_id(block))) return false;
   const Replica& replica = index.get_replica(block.base_index);
   const WriteVersion version = replica.get_entry(block.address).version;
-  return version == 0 ? block.version <= replica.state.complete_floor : block.version < version;
+  // The tombstone that has replaced it may be collected.
+  const bool is_deleted =
+      block.version <= replica.state.complete_floor && (version == 0 || version > block.version) &&
+      replica.find_version(block.address, block.version).version != block.version;
+  return is_deleted || index.is_superseded(block);
 }
 
 bool OverwriteCompleter::request_copy(const RequestOrigin& origin, uint32_t base_index) {

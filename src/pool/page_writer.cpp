@@ -7,34 +7,116 @@ namespace symblock::pool {
 namespace {
 
 struct EncodedPage {
-  uint32_t base_index = 0;
-  PageRecord record;
+  PageLocation* location = nullptr;  // Receives the checksum and the slots.
   std::array<std::byte, kBlockSize> bytes{};
 };
 
-void encode_page(const CachedExtent& extent, EncodedPage& page) {
-  page.base_index = extent.directory->base_index;
-  page.record = make_page_record(extent.key, extent.directory->entries.at(extent.key));
-  const PageHeader header{page.record.address, page.base_index,
-                          static_cast<uint32_t>(extent.contents.get_encoded_size())};
-  extent.contents.encode_entries(store_value(page.bytes.data(), header));
-  page.record.page.checksum = compute_checksum(page.bytes);
-}
+// Stores the pages of some extents in one group.
+class PageBatch {
+ public:
+  explicit PageBatch(std::span<CachedExtent* const> extents) {
+    // The pages point into the listings.
+    listings_.reserve(extents.size());
+    pages_.reserve(extents.size());
+  }
 
-void append_pages(LogWriter& log, std::span<EncodedPage> pages) {
-  for (size_t index = 0; index < kPageCopyCount; ++index) {
-    for (EncodedPage& page : pages) {
-      const BlockData data{page.record.page.checksum, page.bytes.data()};
-      // Adjacent slots share a disk block, so an unused copy separates those of a single page.
-      if (index != 0 && pages.size() == 1) log.append_page(data);
-      page.record.page.slots[index] = log.append_page(data);
+  void add_extent(CachedExtent& extent) {
+    const ExtentDirectory& directory = *extent.directory;
+    const DirectoryEntry& entry = directory.entries.at(extent.key);
+    PageListing& listing =
+        listings_
+            .emplace_back(directory.base_index, PageListing{make_page_record(extent.key, entry)})
+            .second;
+    std::byte* output = extent.contents.encode_entries(
+        add_page(extent, 0, extent.contents.get_encoded_size(), listing.record.page));
+    const VersionSummary* summary = directory.find_summary(extent.key, entry);
+    if (summary == nullptr) return;
+    listing.summary = {summary->record};
+    if (extent.get_page_count() > 1) return add_history_pages(extent, *summary, *listing.summary);
+    output = store_value(output, static_cast<uint16_t>(extent.get_history().size()));
+    encode_history(extent.get_history(), output);
+    invalidate_history_pages(extent);
+  }
+
+  void append_pages(LogWriter& log) {
+    for (EncodedPage& page : pages_) page.location->checksum = compute_checksum(page.bytes);
+    for (size_t index = 0; index < kPageCopyCount; ++index) {
+      for (EncodedPage& page : pages_) {
+        const BlockData data{page.location->checksum, page.bytes.data()};
+        // Adjacent slots share a disk block, so an unused copy separates those of a single page.
+        if (index != 0 && pages_.size() == 1) log.append_page(data);
+        page.location->slots[index] = log.append_page(data);
+      }
+    }
+    for (const auto& [base_index, listing] : listings_) {
+      record_probe("pool.write_page");
+      if (listing.summary) {
+        log.append_snapshot(OperationType::kStoreVersionedPages, base_index,
+                            encode_versioned_pages(listing.record, *listing.summary));
+      } else {
+        log.append_snapshot(OperationType::kStorePages, base_index,
+                            get_value_bytes(listing.record));
+      }
     }
   }
-  for (const EncodedPage& page : pages) {
-    record_probe("pool.write_page");
-    log.append_snapshot(OperationType::kStorePages, page.base_index, get_value_bytes(page.record));
+
+  // For a write that drops all of them.
+  static void invalidate_history_pages(CachedExtent& extent) {
+    if (extent.history != nullptr) extent.history->invalidate_page({});
   }
+
+ private:
+  // Returns the memory of the payload.
+  std::byte* add_page(const CachedExtent& extent, uint32_t first_index, size_t payload_size,
+                      PageLocation& location) {
+    const PageHeader header{extent.key.get_address(first_index), extent.directory->base_index,
+                            static_cast<uint32_t>(payload_size)};
+    return store_value(pages_.emplace_back(&location).bytes.data(), header);
+  }
+
+  void add_history_pages(CachedExtent& extent, const VersionSummary& stored, VersionSummary& next) {
+    History& history = *extent.history;
+    const std::vector<IndexRange> ranges = history.list_page_ranges();
+    next.pages.reserve(ranges.size());
+    for (const IndexRange range : ranges) {
+      const auto page = std::ranges::find(stored.pages, range, &HistoryPage::range);
+      if (page != stored.pages.end() && history.can_reuse_page(range)) {
+        record_probe("pool.reuse_history_page");
+        next.pages.push_back({range, page->location});
+        continue;
+      }
+      record_probe("pool.write_history_page");
+      const HistoryEntries entries = extent.get_history(range);
+      SYMBLOCK_CHECK(entries.size() <= kMaxHistoryPageSize);
+      next.pages.push_back({.range = range, .is_new = true});
+      encode_history(entries,
+                     add_page(extent, range.first_index, entries.size() * kEncodedHistoryEntrySize,
+                              next.pages.back().location));
+      history.invalidate_page(range);
+    }
+  }
+
+  std::vector<std::pair<uint32_t, PageListing>> listings_;  // Each with its base index.
+  std::vector<EncodedPage> pages_;
+};
+
+void append_inline_extent(LogWriter& log, CachedExtent& extent) {
+  std::array<std::byte, kMaxOperationsSize> payload;
+  const HistoryEntries history = extent.get_history();
+  const std::byte* end = encode_history(history, extent.contents.encode_entries(payload.data()));
+  const bool is_versioned = extent.directory->entries.at(extent.key).has_summary;
+  log.append_snapshot(
+      is_versioned ? OperationType::kStoreVersionedExtent : OperationType::kStoreExtent,
+      extent.directory->base_index, {payload.data(), end}, extent.key.get_address(0),
+      static_cast<uint32_t>(history.size()));
+  PageBatch::invalidate_history_pages(extent);
 }
+
+struct WrittenExtent {
+  CachedExtent* extent = nullptr;
+  uint32_t change_count = 0;
+  History* history = nullptr;  // A pinned extent keeps it.
+};
 
 }  // namespace
 
@@ -42,30 +124,37 @@ PageRecord make_page_record(const ExtentKey& key, const DirectoryEntry& entry) {
   return {key.get_address(0), entry.digest, entry.page, entry.block_count, entry.has_tombstones};
 }
 
+uint64_t count_written_pages(std::span<CachedExtent* const> extents) {
+  uint64_t count = 0;
+  for (const CachedExtent* extent : extents) {
+    // The list of its history pages may fill a metadata slot.
+    count += extent->get_page_count() + (extent->get_page_count() > 1 ? 1 : 0);
+  }
+  return count;
+}
+
 void append_snapshots(ExtentCache& cache, LogWriter& log, std::span<CachedExtent* const> extents) {
   if (extents.empty()) return;
-  std::vector<EncodedPage> pages;
-  pages.reserve(extents.size());
-  std::vector<std::pair<CachedExtent*, uint32_t>> change_counts;
+  PageBatch batch(extents);
+  std::vector<WrittenExtent> written_extents;
   for (CachedExtent* extent : extents) {
     // It stays dirty until its last snapshot commits, so a checkpoint never lists an earlier page.
-    change_counts.emplace_back(&cache.pin_extent(*extent->directory, extent->key),
-                               ++extent->change_count);
+    written_extents.push_back({&cache.pin_extent(*extent->directory, extent->key),
+                               ++extent->change_count, extent->history.get()});
     if (extent->directory->is_discarded) {
       cache.clear_extent(*extent);
     } else if (cache.is_pageable(*extent)) {
-      encode_page(*extent, pages.emplace_back());
+      batch.add_extent(*extent);
     } else {
-      std::array<std::byte, Extent::kMaxEncodedSize> payload;
-      log.append_snapshot(OperationType::kStoreExtent, extent->directory->base_index,
-                          {payload.data(), extent->contents.encode_entries(payload.data())},
-                          extent->key.get_address(0));
+      append_inline_extent(log, *extent);
     }
+    if (extent->history != nullptr) extent->history->begin_write();
   }
-  append_pages(log, pages);
-  log.commit([&cache, change_counts = std::move(change_counts)](int error) {
-    for (const auto& [extent, change_count] : change_counts) {
+  batch.append_pages(log);
+  log.commit([&cache, written_extents = std::move(written_extents)](int error) {
+    for (const auto& [extent, change_count, history] : written_extents) {
       if (error == 0) extent->stored_change_count = change_count;
+      if (history != nullptr) history->end_write(error == 0);
       cache.unpin_extent(*extent);
     }
   });

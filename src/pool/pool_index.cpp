@@ -1,12 +1,27 @@
 #include "pool/pool_index.hpp"
 
+#include "base/test_hooks.hpp"
+
 namespace symblock::pool {
+
+const CachedExtent* Replica::find_resident_extent(const ExtentKey& key) const {
+  const auto entry = directory->entries.find(key);
+  if (entry == directory->entries.end()) return nullptr;
+  SYMBLOCK_CHECK(entry->second.is_resident());
+  return entry->second.cached.get();
+}
+
+BlockEntry Replica::find_version(const BlockAddress& address, WriteVersion min_version) const {
+  return pool::find_version(find_resident_extent(get_extent_key(address)),
+                            address.block_index % kBlocksPerExtent, min_version);
+}
 
 const Extent* Replica::find_extent(const ExtentKey& key) const {
   const auto entry = directory->entries.find(key);
   if (entry == directory->entries.end()) return nullptr;
-  SYMBLOCK_CHECK(entry->second.is_resident());
-  return &entry->second.cached->contents;
+  const CachedExtent* extent = entry->second.cached.get();
+  SYMBLOCK_CHECK(extent != nullptr && (extent->is_resident || extent->has_newest_entries));
+  return &extent->contents;
 }
 
 BlockEntry Replica::get_entry(const BlockAddress& address) const {
@@ -25,18 +40,43 @@ void list_stored_blocks(uint32_t base_index, const ExtentKey& key, const Extent&
   }
 }
 
+void list_history_blocks(const ExtentId& id, HistoryEntries entries,
+                         std::vector<StoredBlock>& blocks) {
+  for (const HistoryEntry& entry : entries) {
+    if (entry.slot == kNoSlot) continue;
+    blocks.push_back({id.key.get_address(entry.index), entry.version, entry.slot, id.base_index});
+  }
+}
+
 bool PoolIndex::is_current(const StoredBlock& block) const {
   const auto replica = replicas_.find(block.base_index);
-  return replica != replicas_.end() &&
-         replica->second.get_entry(block.address) == BlockEntry{block.version, block.slot};
+  return replica != replicas_.end() && replica->second.find_version(block.address, block.version) ==
+                                           BlockEntry{block.version, block.slot};
+}
+
+bool PoolIndex::is_superseded(const StoredBlock& block) const {
+  const auto replica = replicas_.find(block.base_index);
+  if (replica == replicas_.end()) return false;
+  const WriteVersion version =
+      replica->second.find_version(block.address, block.version + 1).version;
+  return version > block.version &&
+         !(is_retained(block.version, version, get_cuts(block.address)) &&
+           is_rule_enabled("pool.supersede_by_retention"));
+}
+
+bool PoolIndex::has_or_supersedes(const StoredBlock& block) const {
+  const auto replica = replicas_.find(block.base_index);
+  return is_superseded(block) ||
+         (replica != replicas_.end() &&
+          replica->second.find_version(block.address, block.version).version == block.version);
 }
 
 bool PoolIndex::may_restore(const StoredBlock& block) const {
   if (is_volume_deleted(block.address.volume_id)) return false;
   if (!is_resident(get_extent_id(block))) return true;
   const Replica& replica = replicas_.at(block.base_index);
-  const WriteVersion version = replica.get_entry(block.address).version;
-  return version < block.version
+  const WriteVersion version = replica.find_version(block.address, block.version).version;
+  return !has_or_supersedes(block)
              ? cache_.get_overwritten_blocks().is_replica_rolled_back(block.base_index)
              : version > std::max(block.version, replica.state.complete_floor);
 }
@@ -73,13 +113,19 @@ bool PoolIndex::apply_operation(uint64_t sequence, const LogOperation& operation
     case OperationType::kPut:
     case OperationType::kDelete:
     case OperationType::kErase:
+    case OperationType::kPutVersion:
+    case OperationType::kDeleteVersion:
+    case OperationType::kEraseVersion:
       return apply_block_operation(sequence, operation);
     case OperationType::kStoreExtent:
+    case OperationType::kStoreVersionedExtent:
       return apply_inline_extent(operation, payload);
     case OperationType::kStorePages:
+    case OperationType::kStoreVersionedPages:
       return apply_pages(operation, payload);
-    // Outside a replay the index is the source of the next two.
+    // Outside a replay the index is the source of the lists.
     case OperationType::kListPages:
+    case OperationType::kListVersionedPages:
       return !cache_.is_replaying() || apply_pages(operation, payload);
     case OperationType::kListUsedSegments:
       return !cache_.is_replaying() || segments_.decode_used_segments(operation.slot, payload);
@@ -127,14 +173,16 @@ void PoolIndex::erase_markers(Replica& replica) {
 }
 
 bool PoolIndex::apply_block_operation(uint64_t sequence, const LogOperation& operation) {
-  const bool is_put = operation.type == OperationType::kPut;
+  const bool has_slots = is_put(operation.type);
   const uint32_t first_index = operation.address.block_index % kBlocksPerExtent;
   if (first_index + operation.block_count > kBlocksPerExtent || operation.version == 0 ||
-      (is_put && uint64_t{operation.slot} + operation.block_count > segments_.get_slot_count())) {
+      (has_slots &&
+       uint64_t{operation.slot} + operation.block_count > segments_.get_slot_count())) {
     return false;
   }
   if (is_volume_deleted(operation.address.volume_id)) return true;
-  if (is_put && cache_.is_replaying()) segments_.mark_used(operation.slot, operation.block_count);
+  if (has_slots && cache_.is_replaying())
+    segments_.mark_used(operation.slot, operation.block_count);
   const BlockRun run{operation.version, operation.slot, static_cast<uint16_t>(first_index),
                      operation.block_count};
   edit_extent(operation.base_index, operation.address, [&](CachedExtent& extent) {
@@ -146,40 +194,53 @@ bool PoolIndex::apply_block_operation(uint64_t sequence, const LogOperation& ope
 bool PoolIndex::apply_pages(const LogOperation& operation, ByteSpan payload) {
   ExtentDirectory& directory = *get_replica(operation.base_index).directory;
   auto position = directory.entries.end();  // A checkpoint's records are consecutive.
-  while (const auto record = consume_value<PageRecord>(payload)) {
-    if (std::ranges::max(record->page.slots) >= get_slot_count() ||
-        is_auxiliary_block(record->address.block_index)) {
-      return false;
-    }
+  while (!payload.empty()) {
+    auto listing = consume_page_listing(operation.type, payload, get_slot_count());
+    if (!listing) return false;
+    const BlockAddress address = listing->record.address;
     if (cache_.is_replaying()) {
-      if (operation.type == OperationType::kStorePages) {
-        for (const uint32_t slot : record->page.slots) segments_.mark_used(slot, 1);
+      if (stores_pages(operation.type)) {
+        listing->for_each_new_page([this](const PageLocation& page) {
+          for (const uint32_t slot : page.slots) segments_.mark_used(slot, 1);
+        });
       }
-      position = directory.entries.try_emplace(position, get_extent_key(record->address));
-      cache_.restore_page(directory, position++->second, *record, operation.version);
-    } else if (!is_volume_deleted(record->address.volume_id)) {
-      edit_extent(operation.base_index, record->address,
-                  [&](CachedExtent& extent) { cache_.set_page(extent, record->page); });
+      position = directory.entries.try_emplace(position, get_extent_key(address));
+      cache_.restore_page(directory, position++->second, std::move(*listing), operation.version);
+    } else if (!is_volume_deleted(address.volume_id)) {
+      edit_extent(operation.base_index, address, [&](CachedExtent& extent) {
+        cache_.set_pages(extent, listing->record.page,
+                         std::move(listing->summary).value_or(VersionSummary()).pages);
+      });
     } else {
-      edit_extent(operation.base_index, record->address,
+      edit_extent(operation.base_index, address,
                   [&](CachedExtent& extent) { cache_.clear_extent(extent); });
     }
   }
-  return payload.empty();
+  return true;
 }
 
 bool PoolIndex::apply_inline_extent(const LogOperation& operation, ByteSpan payload) {
   if (!cache_.is_replaying()) {
     edit_extent(operation.base_index, operation.address, [&](CachedExtent& extent) {
       if (!extent.is_resident) cache_.clear_extent(extent);  // Its page is lost.
-      cache_.set_page(extent, {});
+      cache_.set_pages(extent, {});
     });
     return true;
   }
-  std::optional<Extent> contents = Extent::decode_entries(payload, get_slot_count());
-  if (!contents) return false;
+  const bool is_versioned = operation.type == OperationType::kStoreVersionedExtent;
+  const size_t history_size = is_versioned ? operation.slot * kEncodedHistoryEntrySize : 0;
+  if (history_size > payload.size()) return false;
+  std::optional<Extent> contents =
+      Extent::decode_entries(payload.first(payload.size() - history_size), get_slot_count());
+  const auto history = decode_history(payload.last(history_size), get_slot_count());
+  if (!contents || !history ||
+      (is_versioned && (is_auxiliary_block(operation.address.block_index) ||
+                        !is_valid_history(*history, contents->expand_entries())))) {
+    return false;
+  }
   edit_extent(operation.base_index, operation.address, [&](CachedExtent& extent) {
-    cache_.restore_inline(extent, std::move(*contents), operation.version);
+    cache_.restore_inline(extent, std::move(*contents), *history, operation.version);
+    extent.needs_map |= is_versioned;
   });
   return true;
 }
@@ -189,7 +250,7 @@ bool PoolIndex::restore_extent(const LogOperation& operation, ByteSpan payload) 
   const std::optional<Extent> stored = Extent::decode_entries(payload, get_slot_count());
   if (!stored) return false;
   edit_extent(operation.base_index, operation.address, [&](CachedExtent& extent) {
-    cache_.install_contents(extent, std::move(extent.contents));
+    cache_.install_restored_contents(extent);
     ExpandedExtent entries = stored->expand_entries();
     const ExpandedExtent own_entries = extent.contents.expand_entries();
     for (uint32_t index = 0; index < kBlocksPerExtent; ++index) {
@@ -198,9 +259,17 @@ bool PoolIndex::restore_extent(const LogOperation& operation, ByteSpan payload) 
     }
     Extent merged;
     merged.assign_entries(entries);
-    cache_.restore_inline(extent, std::move(merged), 0);
+    cache_.restore_inline(extent, std::move(merged), {}, 0);
   });
   return true;
+}
+
+void PoolIndex::prune_compared_history(const ExtentId& id) {
+  const DirectoryEntry* entry = find_entry(id);
+  if (entry == nullptr || !entry->has_summary || !is_rule_enabled("pool.prune_at_comparison"))
+    return;
+  edit_extent(id.base_index, id.key.get_address(0),
+              std::bind_front(&ExtentCache::prune_history, &cache_));
 }
 
 void PoolIndex::end_replay() {
@@ -208,7 +277,7 @@ void PoolIndex::end_replay() {
   const auto install_inline_extents = [this](ExtentDirectory& directory) {
     std::vector<ExtentKey> inline_keys;
     for (const auto& [key, entry] : directory.entries) {
-      if (!entry.page.is_valid()) {
+      if (!entry.page.is_valid() && !cache_.is_awaiting_map(*entry.cached)) {
         inline_keys.push_back(key);
       } else if (entry.cached != nullptr) {
         directory.deferred_keys.insert(key);
@@ -216,7 +285,7 @@ void PoolIndex::end_replay() {
     }
     for (const ExtentKey& key : inline_keys) {
       CachedExtent& extent = cache_.pin_extent(directory, key);
-      cache_.install_contents(extent, std::move(extent.contents));
+      cache_.install_restored_contents(extent);
       cache_.unpin_extent(extent);
     }
   };
@@ -246,7 +315,16 @@ void PoolIndex::discard_pending_states() {
 
 void PoolIndex::set_map(MapPointer map) {
   const bool have_sessions_changed = map_ == nullptr || map_->sessions != map->sessions;
+  if (map_ == nullptr || map_->volumes != map->volumes) {
+    map->volumes->for_each_change(find_table(map_.get(), &ClusterMap::volumes),
+                                  [this](VolumeId /*id*/, const Volume* volume) {
+                                    if (volume != nullptr)
+                                      prune_version_ =
+                                          std::max(prune_version_, volume->prune_version);
+                                  });
+  }
   map_ = std::move(map);
+  cache_.set_map(*map_);
   deleted_volume_count_ = map_->settings.next_volume_id - 1 - map_->volumes->size();
   if (have_sessions_changed) {
     completions_.erase_sessions([this](SessionId id) { return is_session_closed(id); });
@@ -284,6 +362,11 @@ PoolIndex::Handle PoolIndex::store_completion(const RecordHeader& /*header*/) {
 }
 
 void PoolIndex::release(Handle /*handle*/) { --completion_count_; }
+
+MapVersion PoolIndex::get_prune_version(VolumeId id) const {
+  const Volume* volume = map_->find_volume(id);
+  return volume == nullptr ? 0 : volume->prune_version;
+}
 
 bool PoolIndex::is_volume_deleted(VolumeId id) const {
   return deleted_volume_count_ != 0 && id < map_->settings.next_volume_id &&

@@ -29,10 +29,16 @@ struct Replica {
   // While not 0, a task relies on the tombstones, which are therefore not collected.
   uint32_t pin_count = 0;
   uint64_t swept_volume_count = 0;  // The deleted volumes that it no longer has.
+  MapVersion pruned_version = 0;    // PoolIndex::get_prune_version at its last complete pruning.
 
   // The keys are always complete. The summaries are exact after IndexSweeper::update_directory.
   [[nodiscard]] const ExtentDirectory::Entries& get_extents() const { return directory->entries; }
   // These require that the extent is absent or that PageLoader has made it resident.
+  [[nodiscard]] const CachedExtent* find_resident_extent(const ExtentKey& key) const;
+  // Returns the block's lowest entry from `min_version` on, which may be absent.
+  [[nodiscard]] BlockEntry find_version(const BlockAddress& address,
+                                        WriteVersion min_version) const;
+  // PageLoader::load_newest_entries is enough for these two.
   [[nodiscard]] const Extent* find_extent(const ExtentKey& key) const;
   [[nodiscard]] BlockEntry get_entry(const BlockAddress& address) const;
 };
@@ -41,6 +47,10 @@ struct Replica {
 void list_stored_blocks(uint32_t base_index, const ExtentKey& key, const Extent& extent,
                         std::vector<StoredBlock>& blocks, uint32_t first_index = 0,
                         uint32_t end_index = kBlocksPerExtent);
+
+// Likewise for the history of the extent `id`.
+void list_history_blocks(const ExtentId& id, HistoryEntries entries,
+                         std::vector<StoredBlock>& blocks);
 
 class PoolIndex : private CompletionTable::Storage {
  public:
@@ -59,19 +69,31 @@ class PoolIndex : private CompletionTable::Storage {
   [[nodiscard]] const DirectoryEntry* find_entry(const ExtentId& id) const;
   // Also true if the extent is absent.
   [[nodiscard]] bool is_resident(const ExtentId& id) const;
-  // Whether the index maps the block's address to its version and its slot. Requires is_resident.
+  [[nodiscard]] SnapshotCuts get_cuts(const BlockAddress& address) const {
+    return cache_.get_cuts(get_extent_key(address));
+  }
+  // These three require is_resident.
+  // Whether the index has the block's version in its slot, as the newest entry or in the history.
   [[nodiscard]] bool is_current(const StoredBlock& block) const;
-  // Whether a catch-up may make that version current again. Also true unless is_resident.
+  // Whether it has a higher version, beside which no snapshot needs that one.
+  [[nodiscard]] bool is_superseded(const StoredBlock& block) const;
+  [[nodiscard]] bool has_or_supersedes(const StoredBlock& block) const;
+  // Whether a catch-up may add that version to the index again. Also true unless is_resident.
   [[nodiscard]] bool may_restore(const StoredBlock& block) const;
 
   // Applies an operation of the group `sequence`. Returns false if it is malformed.
   bool apply_operation(uint64_t sequence, const LogOperation& operation, ByteSpan payload);
+  // For a comparison of the resident extent, after which the replicas' digests should be equal.
+  void prune_compared_history(const ExtentId& id);
   void end_replay();
   void discard_pending_states();
 
   // From here on, deleted volumes and closed sessions of `map` are dropped.
   void set_map(MapPointer map);
   [[nodiscard]] uint64_t get_deleted_volume_count() const { return deleted_volume_count_; }
+  // The highest Volume::prune_version, and that of one volume.
+  [[nodiscard]] MapVersion get_prune_version() const { return prune_version_; }
+  [[nodiscard]] MapVersion get_prune_version(VolumeId id) const;
   [[nodiscard]] bool is_volume_deleted(VolumeId id) const;
   [[nodiscard]] bool is_obsolete(const CachedExtent& extent) const {
     return extent.directory->is_discarded || is_volume_deleted(extent.key.volume_id);
@@ -106,6 +128,7 @@ class PoolIndex : private CompletionTable::Storage {
   ExtentCache cache_;
   MapPointer map_;
   uint64_t deleted_volume_count_ = 0;
+  MapVersion prune_version_ = 0;
   std::map<uint32_t, Replica> replicas_;
   std::list<std::unique_ptr<ExtentDirectory>> discarded_directories_;
   CompletionTable completions_;

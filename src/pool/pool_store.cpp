@@ -105,8 +105,11 @@ Task<> PoolStore::count_live_slots() {
 }
 
 bool PoolStore::can_write_pages() const {
+  const uint64_t page_count = std::max<uint64_t>(
+      kWrittenPagesPerStep,
+      count_written_pages(index_.get_cache().list_writeback_extents(kWrittenPagesPerStep)));
   return log_.get_free_slot_count() >=
-         get_reserved_slot_count() + estimate_page_slot_count(kWrittenPagesPerStep);
+         get_reserved_slot_count() + estimate_page_slot_count(page_count);
 }
 
 bool PoolStore::should_write_pages() const {
@@ -446,6 +449,8 @@ Task<bool> PoolStore::relocate_parts(SegmentCollection& collection, uint64_t slo
     if (log_.get_error() != 0) break;
     // An extent that was absent may have been written and evicted meanwhile.
     if (!std::ranges::all_of(ids, std::bind_front(&PoolIndex::is_resident, &index_))) continue;
+    is_loaded = log_.get_free_slot_count() >= collection.count_unclaimed_slots();
+    if (!is_loaded) break;
     const bool is_cold = log_.get_free_slot_count() >=
                          segments_.get_slots_per_segment() + get_checkpoint_slot_count();
     const uint64_t previous_count = log_.get_open_slot_count();

@@ -116,7 +116,8 @@ class PoolStore {
   void start_maintenance();
   Task<> run_checkpoint();
   Task<> run_collection(uint32_t segment);
-  // Appends one pass of at most `slot_count` slots. Returns false if a page fails.
+  // Appends one pass of at most `slot_count` slots. Returns false if a page fails, or if history
+  // pages find no space.
   Task<bool> relocate_parts(SegmentCollection& collection, uint64_t slot_count);
   // Returns false if the segment still has live slots.
   Task<bool> relocate_segment(uint32_t segment, SegmentCollection& collection);

@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "base/test_hooks.hpp"
 #include "pool/pool_index.hpp"
 
 namespace symblock::pool {
@@ -50,8 +51,10 @@ struct CompareReply {
 
 struct ExtentListing {
   ExtentKey key;
-  uint64_t run_count = 0;
+  uint32_t run_count = 0;
+  uint32_t history_size = 0;  // The HistoryEntries after the runs.
 };
+static_assert(sizeof(ExtentListing) == 24 && sizeof(HistoryEntry) == 16);
 
 // kReplicaFetch: followed by StoredBlocks. A slot, unless it is kNoSlot, is from a listing, and
 // finds a version that has been overwritten since. The reply has a FetchedBlock and 4 KiB for each.
@@ -75,7 +78,7 @@ inline constexpr uint64_t kConfirmBlocksWrites = 1U << 0;
 enum class FetchOutcome : uint32_t {
   kIntact = 0,
   kCorrupt = 1,     // The source has that version, but not its contents.
-  kSuperseded = 2,  // The source has a newer version.
+  kSuperseded = 2,  // The source has a newer version, and no snapshot needs that one.
   kAbsent = 3,
   kUnreadable = 4,  // The disk returned an error, so the block may be intact.
 };
@@ -86,6 +89,18 @@ struct FetchedBlock {
 };
 
 inline constexpr size_t kFetchedBlockSize = sizeof(FetchedBlock) + kBlockSize;
+
+// Replicas compare these digests, which unlike the stored ones include the histories.
+inline uint64_t get_compared_digest(const ExtentDirectory& directory) {
+  return directory.digest +
+         (is_rule_enabled("pool.compare_history") ? directory.history_digest : 0);
+}
+
+inline uint64_t get_compared_digest(const ExtentDirectory& directory, const ExtentKey& key,
+                                    const DirectoryEntry& entry) {
+  const VersionSummary* summary = directory.find_summary(key, entry);
+  return entry.digest + (summary != nullptr ? summary->record.digest : 0);
+}
 
 // Returns nothing unless `input` is a whole number of values.
 template <PackedValue Value>

@@ -4,11 +4,13 @@
 
 #include <cerrno>
 #include <functional>
-#include <map>
+#include <ranges>
 #include <set>
 
 #include "base/test_hooks.hpp"
+#include "pool/compare_page.hpp"
 #include "pool/extent_group.hpp"
+#include "pool/pull_plan.hpp"
 #include "pool/replica_distrust.hpp"
 #include "pool/verified_read.hpp"
 
@@ -21,92 +23,17 @@ constexpr int kMaxPassCountForAtomicity = 4;
 constexpr int kMaxPassCount = 10;
 // A batch is appended in one step, and applied in another.
 constexpr Duration kMaxBatchCost = kBlocksPerExtent * kBlockCost;
+constexpr size_t kHistoryEntriesPerStep = 2048;
 constexpr size_t kCompletionsPerAppend = 16384;
 
-// Operations that bring some extents up to date, to be committed together.
-struct Changes {
-  std::vector<LogOperation> removals;
-  std::vector<StoredBlock> blocks;  // With the source's slots.
-  std::vector<KeyRange> erased_completion_ranges;
-  std::vector<RecordHeader> completions;
-  uint64_t new_block_count = 0;
+bool is_batch_full(const PullChanges& changes) {
+  return changes.estimate_cost() >= kMaxBatchCost / 2;
+}
 
-  // Without `completions`.
-  [[nodiscard]] uint64_t count_slots() const {
-    return estimate_slot_count(
-        blocks.size(), removals.size() + erased_completion_ranges.size() + kStateOperationCount);
-  }
-
-  [[nodiscard]] Duration estimate_cost() const {
-    return std::ssize(blocks) * kBlockCost + std::ssize(removals) * kExtentCost;
-  }
-
-  void append_changes(const Changes& other) {
-    std::ranges::copy(other.removals, std::back_inserter(removals));
-    std::ranges::copy(other.blocks, std::back_inserter(blocks));
-    std::ranges::copy(other.erased_completion_ranges, std::back_inserter(erased_completion_ranges));
-    std::ranges::copy(other.completions, std::back_inserter(completions));
-    new_block_count += other.new_block_count;
-  }
-
-  Changes take_first_blocks(size_t max_count) {
-    const size_t count = std::min(max_count, blocks.size());
-    const auto end = blocks.begin() + static_cast<ptrdiff_t>(count);
-    Changes first{.blocks = {blocks.begin(), end},
-                  .new_block_count = std::min<uint64_t>(count, new_block_count)};
-    blocks.erase(blocks.begin(), end);
-    new_block_count -= first.new_block_count;
-    return first;
-  }
-};
-
-struct ListedExtent {
-  ExtentKey key;
-  std::span<const BlockRun> runs;
-};
-
-struct ListedGroup {
-  std::map<ExtentKey, std::vector<BlockRun>> runs_by_extent;
-  std::vector<RecordHeader> completions;
-};
-
-struct Page {
-  CompareReply header;
-  ShutdownMarkers markers;
-  std::map<ExtentKey, ListedGroup> groups;
-  std::vector<RecordHeader> completions;
-
-  [[nodiscard]] bool is_last() const { return header.next_key == kEndExtentKey; }
-};
-
-bool decode_page(ByteSpan input, Page& page) {
-  const auto header = consume_value<CompareReply>(input);
-  if (!header) return false;
-  page = {.header = *header};
-  while (page.markers.size() < header->marker_count) {
-    const auto marker = consume_value<ShutdownMarker>(input);
-    if (!marker) return false;
-    page.markers.push_back(*marker);
-  }
-  for (uint64_t index = 0; index < header->extent_count; ++index) {
-    const auto listing = consume_value<ExtentListing>(input);
-    if (!listing || listing->key.first_block % kBlocksPerExtent != 0) return false;
-    std::vector<BlockRun>& runs =
-        page.groups[get_group_key(listing->key.get_address(0))].runs_by_extent[listing->key];
-    while (runs.size() < listing->run_count) {
-      const auto run = consume_value<BlockRun>(input);
-      if (!run || uint32_t{run->first_index} + run->block_count > kBlocksPerExtent) return false;
-      runs.push_back(*run);
-    }
-  }
-  auto completions = load_values<RecordHeader>(input);
-  if (!completions) return false;
-  page.completions = std::move(*completions);
-  for (const RecordHeader& record : page.completions) {
-    const auto group = page.groups.find(get_group_key({record.volume_id, record.first_block}));
-    if (group != page.groups.end()) group->second.completions.push_back(record);
-  }
-  return true;
+ListedExtent get_data_extent(const ExtentKey& group_key, const ListedGroup& group) {
+  const auto runs = group.runs_by_extent.find(group_key);
+  return runs == group.runs_by_extent.end() ? ListedExtent{group_key}
+                                            : ListedExtent{group_key, runs->second, group.history};
 }
 
 class ReplicaPull {
@@ -140,7 +67,7 @@ class ReplicaPull {
     PoolStatus status =
         co_await context_.synchronize_replica(options_.base_index, options_.pool_epoch);
     if (status != PoolStatus::kOk) co_return status;
-    Page page;
+    ComparePage page;
     status = co_await request_page(std::nullopt, page);
     if (status != PoolStatus::kOk) co_return status;
     initial_floor_ = page.header.complete_floor;
@@ -148,9 +75,9 @@ class ReplicaPull {
     if (is_first && initial_floor_ > replica_.pending_state.write_floor) {
       // The comparison must follow the last write that the source would have dropped.
       is_complete_ = false;
-      co_return co_await commit_changes(Changes(), nullptr);
+      co_return co_await commit_changes(PullChanges(), nullptr);
     }
-    Changes changes;
+    PullChanges changes;
     if (page.is_last()) co_return co_await apply_page(page, true, changes);
 
     while (resources_.copying_count == kMaxCopyingCount) {
@@ -171,13 +98,13 @@ class ReplicaPull {
   }
 
   // Compares the extents from `first_key`, or only the digests of the replicas.
-  Task<PoolStatus> request_page(std::optional<ExtentKey> first_key, Page& page) {
+  Task<PoolStatus> request_page(std::optional<ExtentKey> first_key, ComparePage& page) {
     if (first_key) co_await context_.scheduler.acquire_cpu_time(kComparisonCost);
     const bool is_updated = co_await store_.get_sweeper().update_directory(options_.base_index);
     if (!is_updated) co_return PoolStatus::kUnavailable;
     CompareRequest request{.base_index = options_.base_index,
                            .flags = options_.is_reverting ? kCompareListsAbsent : 0,
-                           .digest = replica_.directory->digest};
+                           .digest = get_compared_digest(*replica_.directory)};
     std::vector<ExtentDigest> digests;
     if (first_key) {
       request.first_key = *first_key;
@@ -187,7 +114,8 @@ class ReplicaPull {
                                    : size_t{8} * context_.options.max_compared_extent_count;
       auto extent = replica_.get_extents().lower_bound(*first_key);
       for (; extent != replica_.get_extents().end() && digests.size() < max_count; ++extent) {
-        digests.push_back({extent->first, extent->second.digest});
+        digests.push_back({extent->first, get_compared_digest(*replica_.directory, extent->first,
+                                                              extent->second)});
       }
       if (extent != replica_.get_extents().end()) request.end_key = extent->first;
       offered_end_key_ = request.end_key;
@@ -197,12 +125,12 @@ class ReplicaPull {
     const PeerReply reply = co_await resources_.peers.compare_replica(source_, request, digests);
     if (!is_current()) co_return PoolStatus::kStale;
     if (reply.status != PoolStatus::kOk) co_return PoolStatus::kUnavailable;
-    co_return decode_page(reply.payload, page) ? PoolStatus::kOk : PoolStatus::kUnavailable;
+    co_return decode_compare_page(reply.payload, page) ? PoolStatus::kOk : PoolStatus::kUnavailable;
   }
 
   // `is_whole` states that the page lists all differences. `changes` carries those that are not
   // committed yet to the next page.
-  Task<PoolStatus> apply_page(const Page& page, bool is_whole, Changes& changes) {
+  Task<PoolStatus> apply_page(const ComparePage& page, bool is_whole, PullChanges& changes) {
     const uint64_t max_slot_count =
         store_.get_max_append_slot_count() - estimate_slot_count(0, kCompletionsPerAppend);
     const WriteVersion floor = page.header.complete_floor;
@@ -215,11 +143,11 @@ class ReplicaPull {
       const bool is_planned = co_await plan_group(group->first, group->second, floor, changes);
       if (!is_planned) co_return PoolStatus::kUnavailable;
       is_whole = changes.estimate_cost() <= kMaxBatchCost;
-      if (!is_whole) changes = Changes();
+      if (!is_whole) changes = PullChanges();
     }
     const std::set<ExtentKey> reverted_keys = list_groups_with_reverted_completions();
     for (auto group = page.groups.begin(); !is_whole && group != page.groups.end(); ++group) {
-      Changes group_changes;
+      PullChanges group_changes;
       plan_completions(group->first, group->second, reverted_keys, group_changes);
       const bool is_planned =
           co_await plan_group(group->first, group->second, floor, group_changes);
@@ -229,12 +157,22 @@ class ReplicaPull {
           co_await add_group(std::move(group_changes), max_slot_count, changes);
       if (status != PoolStatus::kOk) co_return status;
     }
+    if (std::ranges::any_of(std::views::keys(page.groups),
+                            std::bind_front(&ReplicaPull::has_snapshots, this))) {
+      // The completion records stay with their blocks, and the floor and the markers wait.
+      is_history_pending_ = true;
+      PoolStatus status =
+          co_await commit_changes(std::exchange(changes, {}), page.is_last() ? &page : nullptr);
+      if (status == PoolStatus::kOk) status = co_await copy_histories(page);
+      is_history_pending_ = false;
+      if (status != PoolStatus::kOk) co_return status;
+    }
     if (!page.is_last()) co_return PoolStatus::kOk;
     co_return co_await commit_changes(std::exchange(changes, {}), &page);
   }
 
   // Adds `group` to `changes`, and commits full batches of at most `max_slot_count` slots.
-  Task<PoolStatus> add_group(Changes group, uint64_t max_slot_count, Changes& changes) {
+  Task<PoolStatus> add_group(PullChanges group, uint64_t max_slot_count, PullChanges& changes) {
     PoolStatus status = PoolStatus::kOk;
     if (changes.count_slots() + group.count_slots() > max_slot_count) {
       status = co_await commit_changes(std::exchange(changes, {}), nullptr);
@@ -248,7 +186,7 @@ class ReplicaPull {
     }
     if (status != PoolStatus::kOk) co_return status;
     changes.append_changes(group);
-    if (changes.estimate_cost() < kMaxBatchCost / 2) co_return status;
+    if (!is_batch_full(changes)) co_return status;
     co_return co_await commit_changes(std::exchange(changes, {}), nullptr);
   }
 
@@ -257,7 +195,9 @@ class ReplicaPull {
                                                        const ListedGroup& group) const {
     std::vector<ListedExtent> extents;
     extents.reserve(group.runs_by_extent.size());
-    for (const auto& [key, runs] : group.runs_by_extent) extents.push_back({key, runs});
+    for (const auto& [key, runs] : group.runs_by_extent) {
+      extents.push_back(key == group_key ? get_data_extent(key, group) : ListedExtent{key, runs});
+    }
     for (const ExtentKey& key : list_group_extents(replica_, group_key)) {
       if (!group.runs_by_extent.contains(key)) extents.push_back({key});
     }
@@ -280,7 +220,7 @@ class ReplicaPull {
   }
 
   void plan_completions(const ExtentKey& group_key, const ListedGroup& group,
-                        const std::set<ExtentKey>& reverted_keys, Changes& changes) const {
+                        const std::set<ExtentKey>& reverted_keys, PullChanges& changes) const {
     if (!is_rule_enabled("pool.copy_group_completions")) return;
     if (reverted_keys.contains(group_key)) {
       const RoutingKey first_key = get_routing_key(group_key.volume_id, group_key.first_block);
@@ -291,56 +231,53 @@ class ReplicaPull {
 
   // Returns false if an index page is unreadable.
   Task<bool> plan_group(ExtentKey group_key, const ListedGroup& group, WriteVersion source_floor,
-                        Changes& changes) {
+                        PullChanges& changes) {
     const std::vector<ListedExtent> extents = list_extents(group_key, group);
     std::vector<ExtentId> ids;
     ids.reserve(extents.size());
     for (const ListedExtent& extent : extents) ids.push_back({options_.base_index, extent.key});
     const bool is_loaded = co_await store_.get_loader().load_extents(std::move(ids));
     if (!is_loaded) co_return false;
-    for (const ListedExtent& extent : extents) plan_extent(extent, source_floor, changes);
+    store_.get_index().prune_compared_history({options_.base_index, group_key});
+    for (const ListedExtent& extent : extents) {
+      make_planner(extent, source_floor).plan_newest_entries(changes);
+    }
     co_return true;
   }
 
-  void plan_extent(const ListedExtent& listed, WriteVersion source_floor, Changes& changes) const {
-    const Extent* extent = replica_.find_extent(listed.key);
-    const ExpandedExtent own_entries =
-        extent != nullptr ? extent->expand_entries() : ExpandedExtent();
-    ExpandedExtent source_entries;
-    for (const BlockRun& run : listed.runs) expand_run(run, source_entries);
-    std::vector<BlockRun> erased_runs;
-    std::vector<BlockRun> deleted_runs;
-    for (uint32_t index = 0; index < kBlocksPerExtent; ++index) {
-      BlockEntry own = own_entries[index];
-      const BlockEntry source = source_entries[index];
-      const bool is_deleted_on_source = source.version == 0 && own.version <= source_floor &&
-                                        own.has_data() && is_rule_enabled("pool.infer_deletion");
-      if (is_deleted_on_source || (options_.is_reverting && own.version > source.version)) {
-        record_probe(is_deleted_on_source ? "pool.infer_deletion" : "pool.revert_block");
-        append_to_runs(erased_runs, index, {own.version, kNoSlot});
-        own = {};
+  [[nodiscard]] ExtentPlanner make_planner(const ListedExtent& listed,
+                                           WriteVersion source_floor) const {
+    return {store_.get_index(), options_.base_index, listed, source_floor, options_.is_reverting};
+  }
+
+  [[nodiscard]] bool has_snapshots(const ExtentKey& key) const {
+    return !store_.get_index().get_cache().get_cuts(key).empty() &&
+           is_rule_enabled("pool.copy_history");
+  }
+
+  // Follows the newest entries, so that an older one never stands in for them.
+  Task<PoolStatus> copy_histories(const ComparePage& page) {
+    PullChanges changes;
+    for (const auto& [key, group] : page.groups) {
+      for (uint32_t index = 0; index < kBlocksPerExtent && has_snapshots(key);) {
+        co_await context_.scheduler.acquire_cpu_time(
+            2 * kExtentCost + std::min(std::ssize(group.history) * kBlockCost / 8, kMaxBatchCost));
+        const bool is_loaded = co_await store_.get_loader().load_extents(
+            std::vector(1, ExtentId{options_.base_index, key}));
+        if (!is_loaded) co_return PoolStatus::kUnavailable;
+        const auto planner = make_planner(get_data_extent(key, group), page.header.complete_floor);
+        const uint32_t end_index =
+            find_next_range(group.history, index, kHistoryEntriesPerStep).end_index;
+        for (; index < end_index && !is_batch_full(changes); ++index) {
+          planner.plan_history(index, changes);
+        }
+        if (!is_batch_full(changes)) continue;
+        const PoolStatus status = co_await commit_changes(std::exchange(changes, {}), nullptr);
+        if (status != PoolStatus::kOk) co_return status;
       }
-      const bool is_deleted_here = own.version == 0 &&
-                                   source.version <= replica_.state.complete_floor &&
-                                   !(options_.is_reverting && source.has_data());
-      if (source.version <= own.version || is_deleted_here) continue;
-      if (!source.has_data()) {
-        append_to_runs(deleted_runs, index, source);
-        continue;
-      }
-      changes.blocks.push_back(
-          {listed.key.get_address(index), source.version, source.slot, options_.base_index});
-      if (!own_entries[index].has_data()) ++changes.new_block_count;
     }
-    const auto add_removals = [&](OperationType type, const std::vector<BlockRun>& runs) {
-      for (const BlockRun& run : runs) {
-        changes.removals.push_back({type, options_.base_index,
-                                    listed.key.get_address(run.first_index), run.version, 0,
-                                    run.block_count});
-      }
-    };
-    add_removals(OperationType::kErase, erased_runs);
-    add_removals(OperationType::kDelete, deleted_runs);
+    if (changes.blocks.empty() && changes.removals.empty()) co_return PoolStatus::kOk;
+    co_return co_await commit_changes(std::move(changes), nullptr);
   }
 
   // Fills `data` from `replies` and `copies`, or leaves it short if the source has lost a version
@@ -368,6 +305,9 @@ class ReplicaPull {
       // A block without any intact copy is stored as corrupt, so that it never reads as old data.
       const PoolStatus status =
           co_await copies.fetch_copies(context_, resources_.peers, corrupt_blocks);
+      if (is_rule_enabled("pool.read_own_history")) {
+        co_await copies.read_own_history(context_, corrupt_blocks);
+      }
       const bool is_loaded = co_await store_.get_loader().load_block_extents(corrupt_blocks);
       if (!is_loaded) co_return PoolStatus::kUnavailable;
       if (try_undo_damaged_write(corrupt_blocks, copies) || status == PoolStatus::kUnavailable) {
@@ -384,7 +324,7 @@ class ReplicaPull {
       for (size_t index = 0; index < part.size(); ++index) {
         data.push_back(reply.get_outcome(index) == FetchOutcome::kIntact
                            ? reply.get_block(index)
-                           : copies.get_block(part[index].address).mark_if_damaged());
+                           : copies.get_block(part[index]).mark_if_damaged());
       }
       replies.push_back(std::move(reply));
     }
@@ -394,7 +334,7 @@ class ReplicaPull {
   // A damaged block of a write that only the source has must not replace the previous version.
   bool try_undo_damaged_write(std::span<const StoredBlock> blocks, const IntactCopies& copies) {
     const auto is_only_on_source = [&](const StoredBlock& block) {
-      return copies.is_unreplicated(block.address) &&
+      return copies.is_unreplicated(block) &&
              replica_.get_entry(block.address).version < block.version;
     };
     return std::ranges::any_of(blocks, is_only_on_source) && is_current() &&
@@ -402,7 +342,7 @@ class ReplicaPull {
   }
 
   // With `last_page`, a complete pass also stores all completion records and the floor.
-  Task<PoolStatus> commit_changes(Changes changes, const Page* last_page) {
+  Task<PoolStatus> commit_changes(PullChanges changes, const ComparePage* last_page) {
     if (!is_current()) co_return PoolStatus::kStale;
     if (options_.is_comparison && has_writes(changes, last_page)) co_return PoolStatus::kNoSpace;
     if (changes.new_block_count != 0 && !can_grow(changes.new_block_count)) {
@@ -439,7 +379,7 @@ class ReplicaPull {
               estimate_slot_count(0, part.size() + kOperationsPerMarker * initial_markers_.size()),
           changes.estimate_cost());
       if (!is_current()) co_return PoolStatus::kStale;
-      if (is_first) append_changes(changes, data, is_final);
+      if (is_first) append_changes(changes, data, is_final && !is_history_pending_);
       for (const RecordHeader& header : part) store_.get_log().append_completion(header);
       const int error = co_await store_.get_log().commit();
       // A full file system fails the other operations of the group too.
@@ -449,13 +389,13 @@ class ReplicaPull {
     co_return is_current() ? status : PoolStatus::kStale;
   }
 
-  [[nodiscard]] bool has_writes(const Changes& changes, const Page* last_page) const {
+  [[nodiscard]] bool has_writes(const PullChanges& changes, const ComparePage* last_page) const {
     return !changes.blocks.empty() || !changes.removals.empty() || !changes.completions.empty() ||
            (last_page != nullptr && !list_missing_completions(last_page->completions).empty());
   }
 
   // Whether append_changes and the completions add nothing to the durable state.
-  [[nodiscard]] bool is_already_stored(const Changes& changes, bool is_final) const {
+  [[nodiscard]] bool is_already_stored(const PullChanges& changes, bool is_final) const {
     const auto is_redundant = std::bind_front(is_marker_redundant, std::cref(replica_.markers));
     return is_final && !options_.is_reverting && changes.blocks.empty() &&
            changes.removals.empty() && changes.completions.empty() &&
@@ -464,7 +404,8 @@ class ReplicaPull {
            is_rule_enabled("pool.merge_on_full_file_system");
   }
 
-  void append_changes(const Changes& changes, const std::vector<BlockData>& data, bool is_final) {
+  void append_changes(const PullChanges& changes, const std::vector<BlockData>& data,
+                      bool is_final) {
     LogWriter& log = store_.get_log();
     store_.raise_state(options_.base_index, {.write_floor = initial_floor_,
                                              .complete_floor = is_final ? initial_floor_ : 0});
@@ -546,6 +487,7 @@ class ReplicaPull {
   ExtentKey offered_end_key_;
   ShutdownMarkers initial_markers_;  // The pass may miss the blocks of a later one.
   bool is_awaiting_copy_ = false;    // The pass copies the other batches, and the pull then fails.
+  bool is_history_pending_ = false;
   bool is_complete_ = true;
   bool is_atomic_ = true;
 };

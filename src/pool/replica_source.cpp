@@ -10,19 +10,23 @@
 namespace symblock::pool {
 namespace {
 
-void encode_extent(const ExtentKey& key, const Extent* extent, ByteVector& output) {
+void encode_extent(const ExtentKey& key, const CachedExtent* extent, ByteVector& output) {
   std::vector<BlockRun> runs;
   if (extent != nullptr) {
-    const ExpandedExtent entries = extent->expand_entries();
+    const ExpandedExtent entries = extent->contents.expand_entries();
     for (uint32_t index = 0; index < kBlocksPerExtent; ++index) {
       if (entries[index].version != 0) append_to_runs(runs, index, entries[index]);
     }
   }
-  append_value(output, ExtentListing{key, runs.size()});
+  const HistoryEntries history = extent != nullptr ? extent->get_history() : HistoryEntries();
+  append_value(output, ExtentListing{key, static_cast<uint32_t>(runs.size()),
+                                     static_cast<uint32_t>(history.size())});
   append_bytes(output, std::as_bytes(std::span(runs)));
+  append_bytes(output, std::as_bytes(history));
 }
 
-// Returns the keys of up to `max_count` groups, and sets reply.next_key.
+// Returns the keys of up to `max_count` groups, and sets reply.next_key. A history page counts as a
+// group.
 std::set<ExtentKey> list_differing_groups(const Replica& replica, const CompareRequest& request,
                                           std::span<const ExtentDigest> digests, size_t max_count,
                                           CompareReply& reply) {
@@ -30,6 +34,7 @@ std::set<ExtentKey> list_differing_groups(const Replica& replica, const CompareR
   const bool lists_absent = (request.flags & kCompareListsAbsent) != 0 || reply.complete_floor != 0;
   auto own = replica.get_extents().lower_bound(request.first_key);
   auto other = digests.begin();
+  size_t history_page_count = 0;
   while (true) {
     const ExtentKey own_key = own == replica.get_extents().end() ? kEndExtentKey : own->first;
     const ExtentKey other_key = other == digests.end() ? kEndExtentKey : other->key;
@@ -37,12 +42,20 @@ std::set<ExtentKey> list_differing_groups(const Replica& replica, const CompareR
     if (reply.next_key == request.end_key) return group_keys;
     const DirectoryEntry* extent = own_key == reply.next_key ? &(own++)->second : nullptr;
     const ExtentDigest* digest = other_key == reply.next_key ? &*other++ : nullptr;
-    if (extent == nullptr ? !lists_absent : digest != nullptr && digest->digest == extent->digest) {
+    if (extent == nullptr
+            ? !lists_absent
+            : digest != nullptr &&
+                  digest->digest == get_compared_digest(*replica.directory, own_key, *extent)) {
       continue;
     }
     const ExtentKey group_key = get_group_key(reply.next_key.get_address(0));
-    if (group_keys.size() == max_count && !group_keys.contains(group_key)) return group_keys;
+    if (group_keys.size() + history_page_count >= max_count && !group_keys.contains(group_key)) {
+      return group_keys;
+    }
     group_keys.insert(group_key);
+    if (extent != nullptr && extent->has_summary) {
+      history_page_count += replica.directory->summaries.at(own_key).page_count;
+    }
   }
 }
 
@@ -57,7 +70,7 @@ std::optional<ByteVector> encode_reply(ShardContext& context, const CompareReque
   if ((request.flags & kCompareDigestOnly) == 0) {
     group_keys = list_differing_groups(replica, request, digests,
                                        context.options.max_compared_extent_count, reply);
-  } else if (request.digest == replica.directory->digest) {
+  } else if (request.digest == get_compared_digest(*replica.directory)) {
     reply.next_key = kEndExtentKey;
   }
   const bool is_last = reply.next_key == kEndExtentKey;
@@ -80,8 +93,10 @@ std::optional<ByteVector> encode_reply(ShardContext& context, const CompareReque
     for (const ExtentKey& key : list_group_extents(replica, group_key)) {
       ids.push_back({request.base_index, key});
       are_all_resident = are_all_resident && index.is_resident({request.base_index, key});
-      if (are_all_resident) encode_extent(key, replica.find_extent(key), output);
       ++reply.extent_count;
+      if (!are_all_resident) continue;
+      index.prune_compared_history({request.base_index, key});
+      encode_extent(key, replica.find_resident_extent(key), output);
     }
   }
   if (!are_all_resident) return std::nullopt;
@@ -131,9 +146,7 @@ Task<> compare_replica(ShardContext& context, RequestOrigin origin, CompareReque
 
 FetchOutcome get_failed_outcome(PoolIndex& index, const StoredBlock& block) {
   if (block.slot != kNoSlot && index.is_current(block)) return FetchOutcome::kCorrupt;
-  return index.get_replica(block.base_index).get_entry(block.address).version >= block.version
-             ? FetchOutcome::kSuperseded
-             : FetchOutcome::kAbsent;
+  return index.has_or_supersedes(block) ? FetchOutcome::kSuperseded : FetchOutcome::kAbsent;
 }
 
 // A rolled-back replica may have emptied an extent whose page was lost. It is dropped once its
@@ -145,10 +158,9 @@ Task<bool> search_forgotten_blocks(ShardContext& context, std::vector<StoredBloc
   if (!is_loaded) co_return false;
   std::erase_if(blocks, [&](const StoredBlock& block) {
     const PoolReplica* own = context.find_own_replica(block.base_index);
-    const Replica& replica = context.store.get_index().get_replica(block.base_index);
     return own == nullptr || !own->is_rolled_back ||
            get_map_version(block.version) > own->retained_epoch ||
-           replica.get_entry(block.address).version >= block.version;
+           context.store.get_index().has_or_supersedes(block);
   });
   if (blocks.empty() || !is_rule_enabled("pool.search_log_for_peer")) co_return true;
   if (std::exchange(context.is_searching_log, true)) co_return false;
@@ -170,7 +182,8 @@ Task<> fetch_blocks(ShardContext& context, RequestOrigin origin, std::vector<Sto
   if (!is_loaded) co_return context.send_reply(origin, PoolStatus::kUnavailable);
   std::vector<StoredBlock> readable_blocks;
   for (StoredBlock& block : blocks) {
-    const BlockEntry entry = index.get_replica(block.base_index).get_entry(block.address);
+    const BlockEntry entry =
+        index.get_replica(block.base_index).find_version(block.address, block.version);
     if (entry.version == block.version) block.slot = entry.slot;
     if (block.slot != kNoSlot) readable_blocks.push_back(block);
   }
@@ -187,7 +200,7 @@ Task<> fetch_blocks(ShardContext& context, RequestOrigin origin, std::vector<Sto
   size_t read_count = 0;
   for (const StoredBlock& block : blocks) {
     BlockData data = block.slot == kNoSlot ? get_corrupt_block() : reader.get_block(read_count++);
-    if (is_repair && !data.is_intact()) data = copies.get_block(block.address);
+    if (is_repair && !data.is_intact()) data = copies.get_block(block);
     FetchOutcome outcome = FetchOutcome::kIntact;
     if (!data.is_intact()) {
       outcome = get_failed_outcome(index, block);

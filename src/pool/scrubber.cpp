@@ -77,35 +77,68 @@ Task<> Scrubber::repair_suspect_extents() {
   distrust_replicas_with_lost_pages(context_);
   repairing_extents_ = context_.store.take_suspect_extents();
   for (const ExtentId& id : repairing_extents_) {
-    std::vector<StoredBlock> blocks;
-    VerifiedRead read(context_, peers_);
-    const PoolStatus status = co_await verify_extents(std::vector(1, id), read, blocks);
-    if (status != PoolStatus::kOk && status != PoolStatus::kCorrupt) {
-      report_suspect_extent(context_.store, id);
-    }
+    const Outcome outcome = co_await verify_extents(std::vector(1, id));
+    if (!outcome.is_complete) report_suspect_extent(context_.store, id);
   }
   repairing_extents_.clear();
   next_repair_time_ = context_.scheduler.get_time() + context_.options.failure_timeout;
 }
 
-Task<PoolStatus> Scrubber::verify_extents(std::vector<ExtentId> ids, VerifiedRead& read,
-                                          std::vector<StoredBlock>& blocks) {
+Task<Scrubber::Outcome> Scrubber::verify_extents(std::vector<ExtentId> ids) {
   PageLoader& loader = context_.store.get_loader();
   const bool is_loaded = co_await loader.load_extents(ids);
-  if (!is_loaded) co_return PoolStatus::kUnavailable;
+  if (!is_loaded) co_return Outcome{.is_complete = false};
+  std::vector<StoredBlock> blocks;
   std::vector<Task<>> page_checks;
+  std::vector<ExtentId> history_ids;
   for (const ExtentId& id : ids) {
-    const Extent* extent =
-        context_.store.get_index().get_replica(id.base_index).find_extent(id.key);
+    const CachedExtent* extent =
+        context_.store.get_index().get_replica(id.base_index).find_resident_extent(id.key);
     if (extent == nullptr) continue;
-    list_stored_blocks(id.base_index, id.key, *extent, blocks);
+    list_stored_blocks(id.base_index, id.key, extent->contents, blocks);
+    if (extent->history != nullptr && is_rule_enabled("pool.scrub_history")) {
+      history_ids.push_back(id);
+    }
     page_checks.push_back(loader.verify_page(id));
   }
+  Outcome outcome;
+  co_await verify_blocks(std::move(blocks), std::move(page_checks), outcome);
+  for (const ExtentId& id : history_ids) co_await verify_history(id, outcome);
+  co_return outcome;
+}
+
+Task<> Scrubber::verify_blocks(std::vector<StoredBlock> blocks, std::vector<Task<>> page_checks,
+                               Outcome& outcome) {
+  VerifiedRead read(context_, peers_);
   const PoolStatus status = co_await read.read_blocks(context_.store.get_background_file(), blocks);
   for (Task<>& check : page_checks) co_await check;
   co_await read.store_repairs();
   co_await limiter_.acquire_bytes(blocks.size() * kBlockSize);
-  co_return status;
+  outcome.is_complete &= status == PoolStatus::kOk || status == PoolStatus::kCorrupt;
+  outcome.block_count += blocks.size();
+  for (size_t index = 0; status == PoolStatus::kUnavailable && index < blocks.size(); ++index) {
+    if (!read.get_block(index).is_intact()) ++outcome.unavailable_count;
+  }
+}
+
+// Each part has whole blocks, and is listed just before it is read.
+Task<> Scrubber::verify_history(ExtentId id, Outcome& outcome) {
+  ExtentCache& cache = context_.store.get_index().get_cache();
+  ExtentPins pins(cache);
+  context_.store.get_loader().pin_extents({&id, 1}, pins);
+  const bool is_loaded = co_await context_.store.get_loader().load_pinned_extents(pins);
+  outcome.is_complete &= is_loaded;
+  if (!is_loaded || pins.get_extents().empty()) co_return;
+  CachedExtent* extent = pins.get_extents().front();
+  // The other replicas may have dropped the entries of a deleted snapshot, and cannot repair them.
+  if (is_rule_enabled("pool.prune_before_scrub")) cache.prune_history(*extent);
+  for (uint32_t first_index = 0; first_index < kBlocksPerExtent;) {
+    const IndexRange range = find_next_range(extent->get_history(), first_index, kBlocksPerExtent);
+    first_index = range.end_index;
+    std::vector<StoredBlock> blocks;
+    list_history_blocks(id, extent->get_history(range), blocks);
+    co_await verify_blocks(std::move(blocks), {}, outcome);
+  }
 }
 
 Task<> Scrubber::scrub_replica(const Replica& replica) {
@@ -120,10 +153,8 @@ Task<> Scrubber::scrub_replica(const Replica& replica) {
       count += std::max<size_t>(extent->second.block_count, 1);
     }
     const ExtentKey end_key = extent == replica.get_extents().end() ? kEndExtentKey : extent->first;
-    std::vector<StoredBlock> blocks;
-    VerifiedRead read(context_, peers_);
-    const PoolStatus status = co_await verify_extents(ids, read, blocks);
-    if (status != PoolStatus::kOk && status != PoolStatus::kCorrupt) {
+    const Outcome outcome = co_await verify_extents(ids);
+    if (!outcome.is_complete) {
       if (attempt_count < kMaxAttemptCount) {
         co_await context_.scheduler.wait_for_tick();
         continue;
@@ -131,11 +162,9 @@ Task<> Scrubber::scrub_replica(const Replica& replica) {
       if (is_rule_enabled("pool.retry_skipped_extents")) {
         for (const ExtentId& id : ids) report_suspect_extent(context_.store, id);
       }
-      for (size_t index = 0; status == PoolStatus::kUnavailable && index < blocks.size(); ++index) {
-        if (!read.get_block(index).is_intact()) ++context_.metrics.pool_unrepairable_block_count;
-      }
+      context_.metrics.pool_unrepairable_block_count += outcome.unavailable_count;
     } else {
-      context_.metrics.pool_scrubbed_bytes += blocks.size() * kBlockSize;
+      context_.metrics.pool_scrubbed_bytes += outcome.block_count * kBlockSize;
     }
     next_key = end_key;
     attempt_count = 0;

@@ -17,14 +17,23 @@ class Scrubber {
   void handle_tick();
 
  private:
+  struct Outcome {
+    bool is_complete = true;  // Each block is intact, repaired, or corrupt on all replicas.
+    uint64_t block_count = 0;
+    uint64_t unavailable_count = 0;  // The damaged blocks whose other copies are unavailable.
+  };
+
   void store_state();
   Task<> run_scrub();
   // Continues at state_.address.
   Task<> scrub_replica(const Replica& replica);
   Task<> repair_suspect_extents();
-  // Verifies their pages too, and lists their blocks in `blocks`.
-  Task<PoolStatus> verify_extents(std::vector<ExtentId> ids, VerifiedRead& read,
-                                  std::vector<StoredBlock>& blocks);
+  // Verifies their pages and their histories too.
+  Task<Outcome> verify_extents(std::vector<ExtentId> ids);
+  // Repairs them, and adds the result to `outcome`.
+  Task<> verify_blocks(std::vector<StoredBlock> blocks, std::vector<Task<>> page_checks,
+                       Outcome& outcome);
+  Task<> verify_history(ExtentId id, Outcome& outcome);
 
   ShardContext& context_;
   PeerLinks& peers_;

@@ -70,6 +70,7 @@ Task<> SegmentCollection::search_index(IndexSweeper& sweeper) {
     const ExtentId id{extent.directory->base_index, extent.key};
     std::vector<StoredBlock> blocks;
     list_stored_blocks(id.base_index, id.key, extent.contents, blocks);
+    list_history_blocks(id, extent.get_history(), blocks);
     std::ranges::copy_if(blocks, std::back_inserter(blocks_),
                          [this](const StoredBlock& block) { return contains_slot(block.slot); });
     if (contains_page(id)) page_ids_.insert(id);
@@ -98,6 +99,15 @@ std::vector<ExtentId> SegmentCollection::list_part_extents() const {
                          get_extent_id);
   ids.erase(std::ranges::unique(ids).begin(), ids.end());
   return ids;
+}
+
+uint64_t SegmentCollection::count_unclaimed_slots() const {
+  if (!blocks_.empty()) return 0;
+  std::vector<CachedExtent*> extents;
+  for (const ExtentId& id : list_part_extents()) {
+    if (contains_page(id)) extents.push_back(index_.find_entry(id)->cached.get());
+  }
+  return estimate_page_slot_count(count_written_pages(extents) - extents.size());
 }
 
 size_t SegmentCollection::relocate_part(LogWriter& log, bool is_cold) {
@@ -143,17 +153,34 @@ void SegmentCollection::relocate_pages(LogWriter& log) {
   for (int count = 0; count < kPagesPerPart && !page_ids_.empty(); ++count) {
     const ExtentId id = page_ids_.extract(page_ids_.begin()).value();
     if (index_.is_volume_deleted(id.key.volume_id) || !contains_page(id)) continue;
-    extents.push_back(index_.find_entry(id)->cached.get());
+    CachedExtent& extent = *extents.emplace_back(index_.find_entry(id)->cached.get());
+    for (const IndexRange range : list_history_pages(id)) {
+      if (extent.history != nullptr) extent.history->invalidate_page(range);
+    }
     relocated_page_ids_.insert(id);
   }
   append_snapshots(index_.get_cache(), log, extents);
 }
 
+bool SegmentCollection::contains_copy(const PageLocation& page) const {
+  return std::ranges::any_of(page.slots, std::bind_front(&SegmentCollection::contains_slot, this));
+}
+
+// Returns the ranges of those in this segment.
+std::vector<IndexRange> SegmentCollection::list_history_pages(const ExtentId& id) const {
+  std::vector<IndexRange> ranges;
+  const VersionSummary* summary =
+      index_.get_replica(id.base_index).directory->find_summary(id.key, *index_.find_entry(id));
+  for (size_t index = 0; summary != nullptr && index < summary->pages.size(); ++index) {
+    if (contains_copy(summary->pages[index].location))
+      ranges.push_back(summary->pages[index].range);
+  }
+  return ranges;
+}
+
 bool SegmentCollection::contains_page(const ExtentId& id) const {
   const DirectoryEntry* entry = index_.find_entry(id);
-  return entry != nullptr &&
-         std::ranges::any_of(entry->page.slots,
-                             std::bind_front(&SegmentCollection::contains_slot, this));
+  return entry != nullptr && (contains_copy(entry->page) || !list_history_pages(id).empty());
 }
 
 const std::byte* SegmentCollection::get_slot_bytes(uint32_t slot) const {

@@ -28,7 +28,10 @@ class SegmentCollection {
   uint64_t start_pass(uint64_t live_count);
   [[nodiscard]] bool has_part() const { return !blocks_.empty() || !page_ids_.empty(); }
   [[nodiscard]] std::vector<ExtentId> list_part_extents() const;
-  // Requires that those extents are resident. Includes corrupt blocks. Returns the number of
+  // These two require that those extents are resident.
+  // An upper bound of the slots for the part's history pages, which start_pass has not counted.
+  [[nodiscard]] uint64_t count_unclaimed_slots() const;
+  // Includes corrupt blocks. Returns the number of
   // blocks.
   size_t relocate_part(LogWriter& log, bool is_cold);
   // Those that relocate_part has marked as damaged, or has skipped as unreadable.
@@ -40,6 +43,8 @@ class SegmentCollection {
   [[nodiscard]] bool contains_slot(uint32_t slot) const {
     return slot >= first_slot_ && slot < end_slot_;
   }
+  [[nodiscard]] bool contains_copy(const PageLocation& page) const;
+  [[nodiscard]] std::vector<IndexRange> list_history_pages(const ExtentId& id) const;
   [[nodiscard]] bool contains_page(const ExtentId& id) const;
   void relocate_pages(LogWriter& log);
   void relocate_overwritten_block(LogWriter& log, const StoredBlock& block);

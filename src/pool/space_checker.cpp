@@ -9,6 +9,8 @@ namespace {
 constexpr int kPromiseTimeoutFactor = 10;
 // Allocations leave complete replicas small enough for a rebuild.
 constexpr uint64_t kMaxCapacityPercent = 105;
+// Stands for a write that has no version yet. It is even, so no snapshot contains it.
+constexpr WriteVersion kUnloggedVersion = UINT64_MAX - 1;
 
 }  // namespace
 
@@ -16,7 +18,8 @@ PoolStatus SpaceChecker::check_write(const ExtentId& id, const PoolSpaceRequest&
                                      uint64_t pending_count) {
   refresh_counts();
   const Replica* replica = context_.find_stored_replica(id.base_index);
-  const Extent* extent = replica == nullptr ? nullptr : replica->find_extent(id.key);
+  const CachedExtent* extent = replica == nullptr ? nullptr : replica->find_resident_extent(id.key);
+  const SnapshotCuts cuts = context_.store.get_index().get_cache().get_cuts(id.key);
   const auto entry = promises_.find(id);
   BlockBitmap promised_blocks = entry == promises_.end() ? BlockBitmap() : entry->second.blocks;
   bool is_overwrite = true;
@@ -24,7 +27,7 @@ PoolStatus SpaceChecker::check_write(const ExtentId& id, const PoolSpaceRequest&
   const uint32_t first_index = request.first_block % kBlocksPerExtent;
   for (uint32_t index = first_index; index < kBlocksPerExtent; ++index) {
     if (request.blocks.test(index - first_index) &&
-        (extent == nullptr || !extent->get_bitmap().test(index))) {
+        is_allocating_put(extent, index, kUnloggedVersion, cuts)) {
       is_overwrite = false;
       new_count += promised_blocks.test(index) ? 0 : 1;
       promised_blocks.set(index);

@@ -11,8 +11,8 @@ class SpaceChecker {
  public:
   explicit SpaceChecker(ShardContext& context) : context_(context) {}
 
-  // The extent `id` must be resident. With kOk, space is promised for the blocks that it lacks.
-  // `pending_count` new blocks are appended to the log and not committed.
+  // The extent `id` must be resident. With kOk, space is promised for the blocks that it lacks, or
+  // that a snapshot holds. `pending_count` new blocks are appended to the log and not committed.
   PoolStatus check_write(const ExtentId& id, const PoolSpaceRequest& request,
                          uint64_t pending_count);
   // Ends the promises for the blocks of `records`, which are appended to the log.

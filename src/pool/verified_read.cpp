@@ -42,12 +42,12 @@ Task<PoolStatus> IntactCopies::fetch_copies(ShardContext& context, PeerLinks& pe
       for (size_t index = 0; index < part.size(); ++index) {
         const bool has_answered = reply.status == PoolStatus::kOk;
         if (has_answered && reply.get_outcome(index) == FetchOutcome::kIntact) {
-          blocks_[part[index].address] = reply.get_block(index);
+          blocks_[get_key(part[index])] = reply.get_block(index);
           continue;
         }
         missing_blocks.push_back(part[index]);
         if (!has_answered || reply.get_outcome(index) != FetchOutcome::kAbsent) {
-          ++holder_counts_[part[index].address];
+          ++holder_counts_[get_key(part[index])];
         }
         if (has_answered ? (reply.get_outcome(index) == FetchOutcome::kSuperseded ||
                             reply.get_outcome(index) == FetchOutcome::kUnreadable)
@@ -62,21 +62,39 @@ Task<PoolStatus> IntactCopies::fetch_copies(ShardContext& context, PeerLinks& pe
   co_return blocks.empty() ? PoolStatus::kOk : failure;
 }
 
+bool IntactCopies::add_if_intact(const StoredBlock& block, BlockData data) {
+  if (!data.is_intact()) return false;
+  record_probe("pool.found_overwritten_copy");
+  blocks_[get_key(block)] = {data.checksum,
+                             buffers_.emplace_back(data.bytes, data.bytes + kBlockSize).data()};
+  return true;
+}
+
+Task<> IntactCopies::read_own_history(ShardContext& context, std::vector<StoredBlock> blocks) {
+  for (StoredBlock& block : blocks) {
+    const Replica& replica = context.store.get_index().get_replica(block.base_index);
+    // Collection may move the block during the read.
+    for (block.slot = kNoSlot; !blocks_.contains(get_key(block));) {
+      const bool is_loaded = co_await context.store.get_loader().load_extent(get_extent_id(block));
+      if (!is_loaded || replica.get_entry(block.address).version <= block.version) break;
+      const BlockEntry entry = replica.find_version(block.address, block.version);
+      if (entry.version != block.version || !entry.has_data() || entry.slot == block.slot) break;
+      block.slot = entry.slot;
+      BlockReader reader;
+      co_await reader.read_blocks(context.store.get_background_file(), std::span(&block, 1));
+      add_if_intact(block, reader.get_block(0));
+    }
+  }
+}
+
 Task<> IntactCopies::search_log(ShardContext& context, std::vector<StoredBlock> blocks) {
-  std::map<BlockAddress, StoredBlock> missing_blocks;
+  std::map<BlockKey, StoredBlock> missing_blocks;
   for (const StoredBlock& block : blocks) {
-    if (!blocks_.contains(block.address)) missing_blocks[block.address] = block;
+    if (!blocks_.contains(get_key(block))) missing_blocks[get_key(block)] = block;
   }
   if (missing_blocks.empty()) co_return;
   spdlog::warn("searching the log for overwritten copies of {} damaged blocks",
                missing_blocks.size());
-  const auto add_if_intact = [this](const BlockAddress& address, const BlockData& data) {
-    if (!data.is_intact()) return false;
-    record_probe("pool.found_overwritten_copy");
-    blocks_[address] = {data.checksum,
-                        buffers_.emplace_back(data.bytes, data.bytes + kBlockSize).data()};
-    return true;
-  };
   File& file = context.store.get_background_file();
   const AlignedBuffer buffer(kStripeSize);
   for (uint64_t slot = 0; slot < context.store.get_slot_count() && !missing_blocks.empty();
@@ -88,30 +106,31 @@ Task<> IntactCopies::search_log(ShardContext& context, std::vector<StoredBlock> 
       co_await read_disk_blocks(file, get_slot_offset(slot), buffer.get_bytes());
     }
     for (ByteSpan rest = buffer.get_bytes(); !rest.empty(); rest = rest.subspan(kSlotSize)) {
-      const auto entry = missing_blocks.find(load_value<SlotHeader>(rest.data()).address);
+      const auto header = load_value<SlotHeader>(rest.data());
+      const auto entry = missing_blocks.find({header.address, header.version});
       if (entry != missing_blocks.end() &&
-          add_if_intact(entry->first, get_slot_contents(rest.data(), entry->second))) {
+          add_if_intact(entry->second, get_slot_contents(rest.data(), entry->second))) {
         missing_blocks.erase(entry);
       }
     }
   }
   // Collection may have moved a slot into the part of the file that was already searched.
-  for (auto& [address, block] : missing_blocks) {
+  for (auto& [key, block] : missing_blocks) {
     block.slot = context.store.get_index().get_cache().get_overwritten_blocks().find_slot(block);
     if (block.slot == kNoSlot) continue;
     BlockReader reader;
     co_await reader.read_blocks(file, std::span(&block, 1));
-    add_if_intact(address, reader.get_block(0));
+    add_if_intact(block, reader.get_block(0));
   }
 }
 
-bool IntactCopies::is_unreplicated(const BlockAddress& address) const {
-  const auto entry = holder_counts_.find(address);
-  return !blocks_.contains(address) && entry != holder_counts_.end() && entry->second == 1;
+bool IntactCopies::is_unreplicated(const StoredBlock& block) const {
+  const auto entry = holder_counts_.find(get_key(block));
+  return !blocks_.contains(get_key(block)) && entry != holder_counts_.end() && entry->second == 1;
 }
 
-BlockData IntactCopies::get_block(const BlockAddress& address) const {
-  const auto entry = blocks_.find(address);
+BlockData IntactCopies::get_block(const StoredBlock& block) const {
+  const auto entry = blocks_.find(get_key(block));
   return entry == blocks_.end() ? get_corrupt_block() : entry->second;
 }
 
@@ -145,7 +164,7 @@ Task<PoolStatus> VerifiedRead::read_blocks(File& file, std::span<const StoredBlo
   if (status == PoolStatus::kCorrupt && error != 0) co_return PoolStatus::kUnavailable;
   for (const size_t index : corrupt_indexes) {
     const BlockAddress& address = blocks[index].address;
-    data_[index] = copies_.get_block(address);
+    data_[index] = copies_.get_block(blocks[index]);
     if (status != PoolStatus::kCorrupt || data_[index].is_intact()) continue;
     ++context_.metrics.pool_unrepairable_block_count;
     spdlog::error("block {} of volume {} is corrupt, and no replica has an intact copy",
@@ -157,7 +176,7 @@ Task<PoolStatus> VerifiedRead::read_blocks(File& file, std::span<const StoredBlo
 Task<> VerifiedRead::store_repairs() {
   PoolStore& store = context_.store;
   for (const StoredBlock& block : corrupt_blocks_) {
-    const BlockData data = copies_.get_block(block.address);
+    const BlockData data = copies_.get_block(block);
     if (!data.is_intact()) continue;
     bool is_loaded = co_await store.get_loader().load_extent(get_extent_id(block));
     while (is_loaded && (!store.has_space(estimate_slot_count(1, 0), false) ||

@@ -12,18 +12,26 @@ class IntactCopies {
   // one of them, and otherwise kUnavailable, also if a replica that is down may have it.
   Task<PoolStatus> fetch_copies(ShardContext& context, PeerLinks& peers,
                                 std::vector<StoredBlock> blocks);
+  // Reads those of `blocks` that are still missing from this shard's histories.
+  Task<> read_own_history(ShardContext& context, std::vector<StoredBlock> blocks);
   // Reads this shard's log until it has found those of `blocks` that are still missing. An
   // overwritten version keeps its slot until the segment is reused.
   Task<> search_log(ShardContext& context, std::vector<StoredBlock> blocks);
   // Returns a corrupt block if none was found.
-  [[nodiscard]] BlockData get_block(const BlockAddress& address) const;
+  [[nodiscard]] BlockData get_block(const StoredBlock& block) const;
   // Whether no copy was found, and only one of the other replicas may have that version.
-  [[nodiscard]] bool is_unreplicated(const BlockAddress& address) const;
+  [[nodiscard]] bool is_unreplicated(const StoredBlock& block) const;
 
  private:
+  using BlockKey = std::pair<BlockAddress, WriteVersion>;
+
+  static BlockKey get_key(const StoredBlock& block) { return {block.address, block.version}; }
+  // Copies `data`.
+  bool add_if_intact(const StoredBlock& block, BlockData data);
+
   std::vector<ByteVector> buffers_;
-  std::map<BlockAddress, BlockData> blocks_;
-  std::map<BlockAddress, size_t> holder_counts_;
+  std::map<BlockKey, BlockData> blocks_;
+  std::map<BlockKey, size_t> holder_counts_;
 };
 
 class VerifiedRead {

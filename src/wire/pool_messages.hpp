@@ -39,14 +39,19 @@ inline constexpr uint32_t kPoolReadVersion = 1U << 1;
 
 // kPoolRead: blocks of one extent, from an in-sync replica. The reply has a BlockBitmap of the
 // blocks that exist, then their checksums, then their data. So does a kCorrupt reply, in which the
-// damaged blocks do not match their checksums.
+// damaged blocks do not match their checksums. A snapshot that the replica's map lacks gets kStale.
 struct PoolReadRequest {
   uint64_t tag = 0;
   VolumeId volume_id = 0;
   uint64_t first_block = 0;
   uint32_t block_count = 0;
   uint32_t flags = 0;
+  MapVersion cut_version = 0;  // If not 0, reads the volume's snapshot with this cut.
+  // If not 0, an earlier snapshot. The bitmap then has the blocks that were written or trimmed
+  // between the two. Requires kPoolReadBitmapOnly.
+  MapVersion base_cut_version = 0;
 };
+static_assert(sizeof(PoolReadRequest) == 40);
 
 // kPoolPing: answered at once. The reply's map version is the confirmation.
 struct PoolPingRequest {
@@ -111,7 +116,11 @@ struct PoolListRequest {
   uint64_t first_extent = 0;
   uint32_t extent_count = 0;
   uint32_t reserved = 0;
+  // As in PoolReadRequest. The list has each extent for which that request may return a block.
+  MapVersion cut_version = 0;
+  MapVersion base_cut_version = 0;
 };
+static_assert(sizeof(PoolListRequest) == 40);
 
 enum class PoolStatus : uint32_t {
   kOk = 0,

@@ -1,5 +1,5 @@
-add_library(symblock_format_samples STATIC cache_sample.cpp config_sample.cpp map_sample.cpp
-                                           pool_sample.cpp simulated_store.cpp)
+add_library(symblock_format_samples STATIC cache_sample.cpp config_sample.cpp history_sample.cpp
+                                           map_sample.cpp pool_sample.cpp simulated_store.cpp)
 target_link_libraries(symblock_format_samples PUBLIC symblock_cache symblock_config symblock_map
                                                      symblock_pool symblock_simulation)
 

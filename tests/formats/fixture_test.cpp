@@ -73,6 +73,16 @@ TEST_P(FormatFixture, PoolIsReadWhole) {
   EXPECT_THAT(*contents, UnorderedElementsAreArray(list_pool_sample_contents()));
 }
 
+TEST_P(FormatFixture, PoolHistoriesAreReadWhole) {
+  const bool has_histories =
+      GetParam() != "0.1.0" && GetParam() != "0.2.0" && GetParam() != "0.3.0";
+  ASSERT_EQ(fs::exists(directory / "history.pool"), has_histories);
+  if (!has_histories) return;
+  const auto contents = read_history_sample(load_file("history.pool"));
+  ASSERT_TRUE(contents) << contents.error().message;
+  EXPECT_THAT(*contents, UnorderedElementsAreArray(list_history_sample_contents()));
+}
+
 pool::Task<> convert_pool(SimulatedStore& disk) {
   const Result<uint64_t> opened = co_await disk.get_store().open(kSampleClusterId, 0);
   EXPECT_TRUE(opened);

@@ -38,10 +38,17 @@ inline PoolConfig make_sample_pool_config(const std::filesystem::path& data_dire
   return pool;
 }
 
-// A shard's file with every operation, a checkpoint, and relocated blocks.
+// A shard's file with every operation up to format version 3, a checkpoint, and relocated blocks.
 ByteVector write_pool_sample();
 Result<std::vector<std::string>> read_pool_sample(ByteSpan file);
 std::vector<std::string> list_pool_sample_contents();
+
+// A shard's file with the operations and the pages of histories, since format version 4. It has two
+// snapshots, which make_snapshot_map lists.
+MapPointer make_snapshot_map();
+ByteVector write_history_sample();
+Result<std::vector<std::string>> read_history_sample(ByteSpan file);
+std::vector<std::string> list_history_sample_contents();
 
 // A cache of two shards after a kill, with every kind of slot and cell.
 ByteVector write_cache_sample();

@@ -8,7 +8,9 @@
 
 namespace symblock::formats {
 
-SimulatedStore::SimulatedStore(ByteSpan image, uint64_t capacity) : disk_(world_, capacity) {
+SimulatedStore::SimulatedStore(ByteSpan image, uint64_t capacity, uint32_t max_inline_entry_count)
+    : disk_(world_, capacity),
+      options_{.index_cache_bytes = 0, .max_inline_entry_count = max_inline_entry_count} {
   static constexpr std::array<std::byte, kBlockSize> kZeroBlock{};
   const pool::AlignedBuffer buffer(kBlockSize);
   for (size_t offset = 0; offset + kBlockSize <= image.size(); offset += kBlockSize) {
@@ -35,7 +37,11 @@ Result<uint64_t> SimulatedStore::open(uint64_t cluster_id) {
 void SimulatedStore::start(uint64_t cluster_id) {
   MapStore maps;
   SYMBLOCK_CHECK(maps.apply_update(encode_genesis_map(cluster_id, 2).value()));
-  store_.set_map(maps.get_map());
+  start(maps.get_map());
+}
+
+void SimulatedStore::start(MapPointer map) {
+  store_.set_map(std::move(map));
   timer_ = reactor_.add_timer(scheduler_.get_tick_interval(), [this] {
     scheduler_.notify_change();
     store_.handle_tick();
@@ -59,6 +65,8 @@ void SimulatedStore::read_blocks(
   std::vector<pool::StoredBlock> blocks;
   for (const pool::CachedExtent* extent : pins_.get_extents()) {
     pool::list_stored_blocks(extent->directory->base_index, extent->key, extent->contents, blocks);
+    pool::list_history_blocks({extent->directory->base_index, extent->key}, extent->get_history(),
+                              blocks);
   }
   pool::BlockReader reader;
   SYMBLOCK_CHECK(run_task(reader.read_blocks(*file_, blocks)) == 0);

@@ -10,12 +10,14 @@ namespace symblock::formats {
 class SimulatedStore {
  public:
   // `image` has the first bytes of the disk.
-  explicit SimulatedStore(ByteSpan image = {}, uint64_t capacity = kMinPoolShardCapacity);
+  explicit SimulatedStore(ByteSpan image = {}, uint64_t capacity = kMinPoolShardCapacity,
+                          uint32_t max_inline_entry_count = 1);
   ~SimulatedStore();
 
   Result<uint64_t> open(uint64_t cluster_id);
   // Starts commits, checkpoints and garbage collection.
   void start(uint64_t cluster_id);
+  void start(MapPointer map);
   pool::PoolStore& get_store() { return store_; }
   pool::Scheduler& get_scheduler() { return scheduler_; }
   simulation::World& get_world() { return world_; }
@@ -41,7 +43,7 @@ class SimulatedStore {
   std::unique_ptr<File> file_ = disk_.open(reactor_);
   pool::Scheduler scheduler_{reactor_, std::chrono::milliseconds(1)};
   ShardMetrics metrics_;
-  PoolOptions options_{.index_cache_bytes = 0, .max_inline_entry_count = 1};
+  PoolOptions options_;
   pool::PoolStore store_{*file_, scheduler_, metrics_, options_};
   pool::ExtentPins pins_{store_.get_index().get_cache()};
   std::unique_ptr<Registration> timer_;

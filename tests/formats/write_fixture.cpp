@@ -41,6 +41,9 @@ Result<void> write_fixture(const std::filesystem::path& directory) {
       .and_then([&] {
         return replace_file(directory / "shard-0.pool", as_string_view(write_pool_sample()));
       })
+      .and_then([&] {
+        return replace_file(directory / "history.pool", as_string_view(write_history_sample()));
+      })
       .and_then(
           [&] { return replace_file(directory / "cache", as_string_view(write_cache_sample())); });
 }

@@ -6,16 +6,17 @@
 namespace symblock::fuzz {
 namespace {
 
-constexpr size_t kImageSize = 48 * size_t{kBlockSize};
+constexpr size_t kImageSize = 64 * size_t{kBlockSize};
 
 }  // namespace
 
 // Whatever opens must also be readable and writable, and take a checkpoint.
 bool run_input(ByteSpan input) {
   formats::SimulatedStore disk(decode_sparse_image(input, kImageSize));
-  if (!disk.open(formats::kSampleClusterId) || !disk.load_index()) return false;
+  if (!disk.open(formats::kSampleClusterId)) return false;
+  disk.start(formats::make_snapshot_map());
+  if (!disk.load_index()) return false;
   disk.read_blocks([](const pool::StoredBlock& /*block*/, pool::BlockData /*data*/) {});
-  disk.start(formats::kSampleClusterId);
   pool::PoolStore& store = disk.get_store();
   if (!store.has_space(pool::estimate_slot_count(1, 0), false)) return true;
   store.get_log().append_block(0, {formats::kSampleVolumeId, 0}, 100, pool::get_corrupt_block());
@@ -26,8 +27,12 @@ bool run_input(ByteSpan input) {
 }
 
 std::vector<ByteVector> generate_seeds() {
-  const ByteVector sample = formats::write_pool_sample();
-  return {encode_sparse_image(ByteSpan(sample).first(kImageSize)), {}};
+  std::vector<ByteVector> seeds;
+  for (const ByteVector& sample : {formats::write_pool_sample(), formats::write_history_sample()}) {
+    seeds.push_back(encode_sparse_image(ByteSpan(sample).first(kImageSize)));
+  }
+  seeds.emplace_back();
+  return seeds;
 }
 
 }  // namespace symblock::fuzz

@@ -67,6 +67,8 @@ void PoolCluster::start_node(NodeId id) {
   node.open_error.reset();
   node.process = std::make_unique<simulation::Process>(world_, node.name);
   node.store = std::make_unique<MapStore>();
+  if (node.saved_map)
+    SYMBLOCK_CHECK(node.store->apply_update(encode_map_snapshot(*node.saved_map)));
   node.metrics = std::make_unique<ShardMetrics>();
   const Node entry{.name = node.name,
                    .role = NodeRole::kPool,

@@ -31,6 +31,7 @@ class PoolCluster final : public ControlPort {
     std::string name;
     simulation::Disk disk;
     std::optional<Error> open_error;
+    MapPointer saved_map;  // If not null, each process has this map until it learns a newer one.
     std::unique_ptr<simulation::Process> process;
     std::unique_ptr<MapStore> store;
     std::unique_ptr<ShardMetrics> metrics;

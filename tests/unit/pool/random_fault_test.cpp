@@ -1,9 +1,7 @@
 // One home writes, trims and reads while pool nodes fail. Every read must match a model.
 #include <gtest/gtest.h>
-#include <spdlog/spdlog.h>
 
-#include <cstdlib>
-
+#include "pool_fault_injector.hpp"
 #include "test_home.hpp"
 
 namespace symblock {
@@ -14,26 +12,9 @@ using namespace std::chrono_literals;
 constexpr uint32_t kExtentCount = 8;
 constexpr uint32_t kUsedBlockCount = 160;  // Of each extent.
 
-PoolClusterOptions draw_options(uint64_t seed) {
-  simulation::Random random(seed);
-  PoolClusterOptions options{.seed = seed, .node_count = random.draw_between<size_t>(2, 4)};
-  options.pool.index_cache_bytes = seed % 3 * 8192;
-  options.pool.max_inline_entry_count = seed % 4 * 4;
-  if (seed % 5 < 2) options.pool.step_limit = {.budget = {}, .pause = 10us};
-  options.pool.checkpoint_interval_bytes = random.draw_logarithmic(16 << 10, 1 << 20);
-  options.pool.max_compared_extent_count = random.draw_value({1U, 2U, 256U});
-  options.pool.rebuild_bytes_per_second = random.draw_value({20U << 20, 400U << 20});
-  return options;
-}
-
 class RandomFaultRun {
  public:
-  explicit RandomFaultRun(uint64_t seed) : cluster_(draw_options(seed)) {
-    for (NodeId id = 1; id <= cluster_.get_node_count(); ++id) {
-      old_disks_.push_back(cluster_.copy_disk(id));
-    }
-    supervise_nodes();
-  }
+  explicit RandomFaultRun(uint64_t seed) : cluster_(draw_fault_options(seed)) {}
 
   void run_operations() {
     for (int step = 0; step < 300 && !testing::Test::HasFailure(); ++step) {
@@ -46,10 +27,10 @@ class RandomFaultRun {
       } else if (choice < 88) {
         EXPECT_EQ(read_extent(extent), model_[extent]);
       } else {
-        inject_fault();
+        faults_.inject_fault();
       }
     }
-    ASSERT_TRUE(world_.run_until([&] { return fault_count_ == 0 && cluster_.is_healthy(); }));
+    ASSERT_TRUE(faults_.wait_until_recovered());
     for (uint64_t extent = 0; extent < kExtentCount; ++extent) {
       for (int count = 0; count < 4; ++count) EXPECT_EQ(read_extent(extent), model_[extent]);
     }
@@ -86,7 +67,7 @@ class RandomFaultRun {
       if (random_.draw_chance(0.5)) home_.send_write(node, block, write);
     }
     world_.run_for(random_.draw_duration(10us, 20ms));
-    if (random_.draw_chance(0.5)) inject_fault();
+    if (random_.draw_chance(0.5)) faults_.inject_fault();
     world_.run_for(random_.draw_duration(10us, 20ms));
     home_.take_over();
     const bool is_completed =
@@ -109,114 +90,17 @@ class RandomFaultRun {
     return {};
   }
 
-  // Runs `begin` soon, then perhaps evicts the node, and then runs `end`.
-  void schedule_fault(NodeId node, const Reactor::Task& begin, const Reactor::Task& end) {
-    ++fault_count_;
-    const Duration delay = random_.draw_duration(1us, 3ms);
-    const Duration length = random_.draw_duration(1ms, 200ms);
-    world_.schedule(delay, begin);
-    if (random_.draw_chance(0.7)) {
-      world_.schedule(delay + random_.draw_duration(1us, length / 2),
-                      [this, node] { cluster_.evict(node); });
-    }
-    world_.schedule(delay + length, [this, end] {
-      end();
-      --fault_count_;
-    });
-  }
-
-  void schedule_restart(NodeId node, const Reactor::Task& replace_disk) {
-    const bool cuts_power = random_.draw_chance(0.6);
-    schedule_fault(
-        node, [=, this] { cuts_power ? cluster_.cut_power(node) : cluster_.kill_node(node); },
-        [=, this] {
-          cluster_.kill_node(node);
-          replace_disk();
-          cluster_.start_node(node);
-        });
-  }
-
-  void inject_fault() {
-    const auto node = random_.draw_between<NodeId>(1, cluster_.get_node_count());
-    simulation::Disk& disk = cluster_.get_node(node).disk;
-    const bool is_healthy = fault_count_ == 0 && cluster_.is_healthy() && are_all_nodes_admitted();
-    // Further faults could leave an old disk as the only copy.
-    if (is_disk_replaced_ && !is_healthy) return;
-    is_disk_replaced_ = false;
-    const uint64_t choice = random_.draw_below(is_healthy ? 9 : 6);
-    if (choice < 2) {
-      schedule_restart(node, [] {});
-    } else if (choice == 2) {
-      const auto set_isolated = [this, node](bool is_isolated) {
-        world_.get_network().set_isolated(cluster_.get_node(node).name, is_isolated);
-      };
-      schedule_fault(node, [=] { set_isolated(true); }, [=] { set_isolated(false); });
-    } else if (choice == 3) {
-      schedule_fault(
-          node,
-          [&disk] {
-            disk.get_options() = {.read_error_probability = 0.02,
-                                  .write_error_probability = 0.1,
-                                  .sync_error_probability = 0.2};
-          },
-          [&disk] { disk.get_options() = {}; });
-    } else if (choice == 4) {
-      old_disks_[node - 1] = cluster_.copy_disk(node);
-      old_disks_[node - 1].get_options() = {};
-    } else if (choice == 5) {
-      for (NodeId id = 1; id <= cluster_.get_node_count(); ++id) schedule_restart(id, [] {});
-    } else {
-      is_disk_replaced_ = true;
-      schedule_restart(node, [this, node, choice, &disk] {
-        if (choice == 6) {
-          disk.erase();
-        } else {
-          disk = old_disks_[node - 1];
-        }
-      });
-    }
-  }
-
-  bool are_all_nodes_admitted() {
-    return cluster_.get_map()->list_up_nodes(NodeRole::kPool).size() == cluster_.get_node_count();
-  }
-
-  // Restarts nodes that met a disk error while opening, and readmits evicted ones.
-  void supervise_nodes() {
-    for (NodeId id = 1; id <= cluster_.get_node_count(); ++id) {
-      if (const auto error = cluster_.get_node(id).open_error) {
-        EXPECT_EQ(error->code, EIO) << error->message;
-        cluster_.start_node(id);
-      } else if (fault_count_ == 0) {
-        cluster_.readmit(id);
-      }
-    }
-    world_.schedule(10ms, [this] { supervise_nodes(); });
-  }
-
   PoolCluster cluster_;
   simulation::World& world_ = cluster_.get_world();
   simulation::Random& random_ = world_.get_random();
   TestHome home_{cluster_};
   std::vector<BlockVersions> model_{kExtentCount, BlockVersions(kUsedBlockCount)};
-  std::vector<simulation::Disk> old_disks_;
+  PoolFaultInjector faults_{cluster_};
   WriteVersion version_ = 0;
-  int fault_count_ = 0;
-  bool is_disk_replaced_ = false;
 };
 
-// SYMBLOCK_POOL_SEEDS="FIRST COUNT" selects other seeds.
 TEST(PoolRandomFaults, ReadsMatchTheModel) {
-  uint64_t first_seed = 1;
-  uint64_t seed_count = 20;
-  if (const char* seeds = std::getenv("SYMBLOCK_POOL_SEEDS")) {
-    std::istringstream(seeds) >> first_seed >> seed_count;
-  }
-  spdlog::set_level(spdlog::level::off);
-  for (uint64_t seed = first_seed; seed < first_seed + seed_count && !HasFailure(); ++seed) {
-    SCOPED_TRACE(fmt::format("seed {}", seed));
-    RandomFaultRun(seed).run_operations();
-  }
+  for_each_pool_seed(20, [](uint64_t seed) { RandomFaultRun(seed).run_operations(); });
 }
 
 }  // namespace

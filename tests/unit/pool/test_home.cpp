@@ -4,6 +4,7 @@
 #include "map/catalog_transitions.hpp"
 #include "map/node_transitions.hpp"
 #include "pool/replica_messages.hpp"
+#include "wire/extent_list.hpp"
 
 namespace symblock {
 namespace {
@@ -156,10 +157,10 @@ TestReply TestHome::write_to(NodeId node, const TestWrite& write) {
 }
 
 TestRead TestHome::read_from(NodeId node, uint64_t first_block, uint32_t block_count,
-                             VolumeId volume_id) {
+                             VolumeId volume_id, MapVersion cut_version) {
   adopt_map();
   ByteVector body;
-  append_value(body, PoolReadRequest{0, volume_id, first_block, block_count});
+  append_value(body, PoolReadRequest{0, volume_id, first_block, block_count, 0, cut_version});
   const TestReply reply = wait_for_reply(send_request(node, MessageType::kPoolRead, body));
   TestRead read{reply.status};
   if (reply.status != PoolStatus::kOk) return read;
@@ -176,6 +177,40 @@ TestRead TestHome::read_from(NodeId node, uint64_t first_block, uint32_t block_c
   }
   SYMBLOCK_CHECK(data.empty());
   return read;
+}
+
+TestListing TestHome::list_changed_blocks(NodeId node, uint64_t extent, MapVersion base_cut_version,
+                                          MapVersion cut_version) {
+  adopt_map();
+  ByteVector body;
+  append_value(body, PoolReadRequest{0, kVolume, extent * kBlocksPerExtent, kBlocksPerExtent,
+                                     kPoolReadBitmapOnly, cut_version, base_cut_version});
+  const TestReply reply = wait_for_reply(send_request(node, MessageType::kPoolRead, body));
+  TestListing listing{reply.status};
+  for (uint32_t index = 0; reply.status == PoolStatus::kOk && index < kBlocksPerExtent; ++index) {
+    if (load_value<BlockBitmap>(reply.payload.data()).test(index)) listing.indexes.insert(index);
+  }
+  return listing;
+}
+
+TestListing TestHome::list_extents(NodeId node, uint64_t extent, MapVersion base_cut_version,
+                                   MapVersion cut_version) {
+  constexpr uint32_t kListedCount = 64;
+  adopt_map();
+  ByteVector body;
+  append_value(body,
+               PoolListRequest{0, kVolume, 0, kListedCount, 0, cut_version, base_cut_version});
+  const RoutingKey key = get_routing_key(kVolume, extent * kBlocksPerExtent);
+  append_value(body, static_cast<uint32_t>(cluster_.get_map()->get_base_index(key)));
+  const TestReply reply = wait_for_reply(send_request(node, MessageType::kPoolListExtents, body));
+  TestListing listing{reply.status};
+  if (reply.status != PoolStatus::kOk) return listing;
+  ExtentList extents(0, kListedCount);
+  SYMBLOCK_CHECK(extents.merge_encoded(reply.payload));
+  for (uint64_t index = 0; index < kListedCount; ++index) {
+    if (extents.find_next_extent(index) == index) listing.indexes.insert(index);
+  }
+  return listing;
 }
 
 std::vector<TestReply> TestHome::call_all(uint64_t block,

@@ -35,6 +35,11 @@ struct TestRead {
   BlockVersions versions;
 };
 
+struct TestListing {
+  PoolStatus status{};
+  std::set<uint64_t> indexes;
+};
+
 class TestHome final : public MessageHandler {
  public:
   // Creates the volume, unless it exists, and opens a session.
@@ -44,6 +49,8 @@ class TestHome final : public MessageHandler {
   static constexpr VolumeId kVolume = 1;
 
   [[nodiscard]] SessionId get_session() const { return session_id_; }
+  // Waits until the controller has the newest map. Only the send_* functions do not call it.
+  void adopt_map();
   // Makes this controller the home of every slice, at a new epoch.
   void take_over();
   // From now on the controller learns of new maps only from replies.
@@ -64,7 +71,13 @@ class TestHome final : public MessageHandler {
 
   TestReply write_to(NodeId node, const TestWrite& write);
   TestRead read_from(NodeId node, uint64_t first_block, uint32_t block_count,
-                     VolumeId volume_id = kVolume);
+                     VolumeId volume_id = kVolume, MapVersion cut_version = 0);
+  // Returns the indexes, in `extent`, of the blocks that differ between two snapshots.
+  TestListing list_changed_blocks(NodeId node, uint64_t extent, MapVersion base_cut_version,
+                                  MapVersion cut_version);
+  // Returns those of the first 64 extents that the base slice of `extent` lists.
+  TestListing list_extents(NodeId node, uint64_t extent, MapVersion base_cut_version,
+                           MapVersion cut_version);
 
   // These retry, as a home does, until every replica has answered in one pool epoch.
   PoolStatus write_all(uint64_t block, const TestWrite& write);
@@ -77,7 +90,6 @@ class TestHome final : public MessageHandler {
   void handle_map(const ClusterMap* /*previous*/) override {}
 
  private:
-  void adopt_map();
   std::vector<TestReply> call_all(uint64_t block, const std::function<uint64_t(NodeId)>& send);
 
   PoolCluster& cluster_;

@@ -1,0 +1,34 @@
+// The entries of one block, which are its history and then its newest entry.
+#pragma once
+
+#include "pool/extent_directory.hpp"
+
+namespace symblock::pool {
+
+using VersionList = std::vector<BlockEntry>;  // Ascending by version.
+
+// Replaces the contents of `versions`. `newest_entry` may be absent.
+void list_versions(HistoryEntries history, uint32_t index, BlockEntry newest_entry,
+                   VersionList& versions);
+// Applies `operation` to the block `index` of its run.
+void apply_to_versions(const BlockOperation& operation, uint32_t index, VersionList& versions);
+// Keeps the newest entry, and the newest one of each snapshot.
+void prune_versions(SnapshotCuts cuts, VersionList& versions);
+// Replaces the newest entries of some blocks. An entry may be absent.
+void assign_newest_entries(std::span<const HistoryEntry> entries, Extent& contents);
+
+// The rest requires a resident extent. A null one is empty.
+
+// Returns the block's lowest entry from `min_version` on, which may be absent.
+BlockEntry find_version(const CachedExtent* extent, uint32_t index, WriteVersion min_version);
+// Returns the entry that the snapshot reads, which may be absent.
+BlockEntry find_snapshot_entry(const CachedExtent* extent, uint32_t index, SnapshotCut cut);
+// Whether a put of `version` would raise the number of stored blocks.
+bool is_allocating_put(const CachedExtent* extent, uint32_t index, WriteVersion version,
+                       SnapshotCuts cuts);
+// Whether the block has no older entry, which would become the newest without the tombstone.
+bool is_collectable_tombstone(const CachedExtent& extent, uint32_t index);
+// Returns UINT64_MAX if there is none.
+WriteVersion find_oldest_collectable_tombstone(const CachedExtent& extent);
+
+}  // namespace symblock::pool

@@ -1,0 +1,132 @@
+#include "pool/history.hpp"
+
+#include "base/test_hooks.hpp"
+
+namespace symblock::pool {
+namespace {
+
+// `entries` are those of `range`.
+void for_each_page_range(HistoryEntries entries, IndexRange range, const auto& visit) {
+  if (entries.empty()) return;
+  if (entries.size() <= kMaxHistoryPageSize || range.first_index + 1 == range.end_index) {
+    return visit(range);
+  }
+  const uint32_t middle_index = (range.first_index + range.end_index) / 2;
+  for (const IndexRange half :
+       {IndexRange{range.first_index, middle_index}, IndexRange{middle_index, range.end_index}}) {
+    for_each_page_range(select_entries(entries, half), half, visit);
+  }
+}
+
+void add_blocks(BlockBitmap& blocks, const BlockBitmap& other_blocks) {
+  std::ranges::transform(blocks.words, other_blocks.words, blocks.words.begin(), std::bit_or());
+}
+
+bool has_block_in(const BlockBitmap& blocks, IndexRange range) {
+  return blocks.count_below(range.end_index) != blocks.count_below(range.first_index);
+}
+
+}  // namespace
+
+HistoryEntries select_entries(HistoryEntries entries, IndexRange range) {
+  return {std::ranges::lower_bound(entries, range.first_index, {}, &HistoryEntry::index),
+          std::ranges::lower_bound(entries, range.end_index, {}, &HistoryEntry::index)};
+}
+
+IndexRange find_next_range(HistoryEntries entries, uint32_t first_index, size_t max_size) {
+  const HistoryEntries rest = select_entries(entries, {first_index, kBlocksPerExtent});
+  return {first_index, rest.size() <= max_size ? kBlocksPerExtent : rest[max_size].index + 1};
+}
+
+std::byte* encode_history(HistoryEntries entries, std::byte* output) {
+  for (const HistoryEntry& entry : entries) {
+    output = store_value(output, static_cast<uint8_t>(entry.index));
+    output = store_value(output, entry.get_block_entry());
+  }
+  return output;
+}
+
+std::optional<std::vector<HistoryEntry>> decode_history(ByteSpan input, uint64_t slot_count) {
+  std::vector<HistoryEntry> entries;
+  entries.reserve(input.size() / kEncodedHistoryEntrySize);
+  while (const auto index = consume_value<uint8_t>(input)) {
+    const auto entry = consume_value<BlockEntry>(input);
+    if (!entry || (entry->has_data() && entry->slot >= slot_count)) return std::nullopt;
+    entries.push_back({entry->version, entry->slot, *index});
+  }
+  return entries;
+}
+
+bool is_valid_history(HistoryEntries entries, const ExpandedExtent& newest_entries) {
+  const auto is_older = [&](const HistoryEntry& entry) {
+    return entry.index < kBlocksPerExtent && entry.version != 0 &&
+           entry.version < newest_entries[entry.index].version;
+  };
+  const auto get_key = [](const HistoryEntry& entry) {
+    return std::pair(entry.index, entry.version);
+  };
+  return std::ranges::all_of(entries, is_older) &&
+         std::ranges::adjacent_find(entries, std::greater_equal(), get_key) == entries.end();
+}
+
+History::History(HistoryEntries entries) {
+  replace_entries({}, entries);
+  changed_blocks_ = {};
+}
+
+void History::replace_entries(IndexRange range, HistoryEntries entries) {
+  for (uint32_t index = range.first_index; index < range.end_index; ++index) {
+    const HistoryEntries previous = select_entries(entries_, {index, index + 1});
+    const HistoryEntries next = select_entries(entries, {index, index + 1});
+    if (std::ranges::equal(previous, next)) continue;
+    changed_blocks_.set(index);
+    for (const HistoryEntry& entry : previous) {
+      digest_ -= hash_entry(index, entry.get_block_entry());
+      block_count_ -= entry.slot != kNoSlot ? 1 : 0;
+    }
+    for (const HistoryEntry& entry : next) {
+      digest_ += hash_entry(index, entry.get_block_entry());
+      block_count_ += entry.slot != kNoSlot ? 1 : 0;
+    }
+  }
+  const HistoryEntries previous = select_entries(entries_, range);
+  const auto first = entries_.begin() + (previous.begin() - get_entries().begin());
+  const ptrdiff_t common_count = std::min(std::ssize(previous), std::ssize(entries));
+  const auto rest = std::copy_n(entries.begin(), common_count, first);
+  entries_.insert(entries_.erase(rest, first + std::ssize(previous)),
+                  entries.begin() + common_count, entries.end());
+  if (entries_.size() < entries_.capacity() / 4) entries_.shrink_to_fit();
+  page_count_ = 0;
+  if (entries_.size() <= kMaxUnpagedHistorySize) return;
+  for_each_page_range(entries_, {}, [this](IndexRange /*page_range*/) { ++page_count_; });
+}
+
+std::vector<IndexRange> History::list_page_ranges() const {
+  std::vector<IndexRange> ranges;
+  if (page_count_ == 0) return ranges;
+  for_each_page_range(entries_, {}, [&](IndexRange range) { ranges.push_back(range); });
+  return ranges;
+}
+
+bool History::can_reuse_page(IndexRange range) const {
+  return !has_block_in(changed_blocks_, range) &&
+         !(has_block_in(written_blocks_, range) && is_rule_enabled("pool.rewrite_pending_pages"));
+}
+
+void History::invalidate_page(IndexRange range) {
+  for (uint32_t index = range.first_index; index < range.end_index; ++index) {
+    changed_blocks_.set(index);
+  }
+}
+
+void History::begin_write() {
+  add_blocks(written_blocks_, std::exchange(changed_blocks_, {}));
+  ++write_count_;
+}
+
+void History::end_write(bool is_committed) {
+  if (!is_committed) add_blocks(changed_blocks_, written_blocks_);
+  if (--write_count_ == 0) written_blocks_ = {};
+}
+
+}  // namespace symblock::pool

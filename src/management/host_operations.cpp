@@ -51,7 +51,12 @@ HostKey issue_host_key(ClusterConnection& connection, const AdminRequest& reques
   key.config.host_name = request.host_name;
   key.config.credential = derive_host_credential(key.config.credential, request.host_name,
                                                  static_cast<MapVersion>(reply.first_id));
-  if (request.detaches_clients) erase_marks(connection, key.marks);
+  try {
+    if (request.detaches_clients) erase_marks(connection, key.marks);
+  } catch (const CommandError& error) {
+    // The old key is already revoked, so the caller must get the new one.
+    connection.report_warning(fmt::format("the marks may not be erased: {}", error.what()));
+  }
   return key;
 }
 

@@ -35,7 +35,7 @@ void erase_marks(ClusterConnection& connection, MarkList& marks);
 // if a name is unknown, or if the names have attachments, but only connected ones.
 MarkList detach_names(ClusterConnection& connection, const std::vector<std::string>& names);
 
-// Returns a pinned name that differs from all that earlier calls have returned.
+// Returns a pinned name that differs from those of all calls that have finished.
 std::string issue_pinned_name(ClusterConnection& connection, const std::string& volume_name);
 
 }  // namespace symblock

@@ -1,6 +1,10 @@
 """Export names from `symblock volume attach`."""
 
+import contextlib
 import errno
+import socket
+import struct
+from urllib.parse import urlsplit
 
 import nbd
 import pytest
@@ -57,6 +61,26 @@ def test_first_write_of_a_newer_connection_ends_the_writes_of_older_ones(cluster
     assert_write_denied(old_disk)
     assert old_disk.read(BLOCK_SIZE) == b"b" * BLOCK_SIZE
     other_disk.write(b"c" * BLOCK_SIZE)
+
+
+@pytest.mark.parametrize("is_old_server_paused", [False, True])
+def test_write_that_a_proxy_delays_replaces_no_later_write(cluster, is_old_server_paused):
+    """The proxy keeps the old connection open, and delivers its write after the newer one's."""
+    cluster.create_volume("disk", MIB)
+    name = get_pinned_name(cluster).encode()
+    address = urlsplit(cluster.get_node("agent").nbd_uri)
+    with (socket.create_connection((address.hostname, address.port), timeout=60) as proxy,
+          proxy.makefile("rb") as replies):
+        proxy.sendall(struct.pack(">I8sII", 3, b"IHAVEOPT", 1, len(name)) + name)
+        assert len(replies.read(18 + 10)) == 18 + 10  # The greeting and the export.
+        with cluster.pause_node("agent") if is_old_server_paused else contextlib.nullcontext():
+            disk = open_disk(cluster, name.decode(), "controller-2")
+            disk.write(b"b" * BLOCK_SIZE)
+            proxy.sendall(struct.pack(">IHHQQI", 0x25609513, 0, 1, 1, 0, BLOCK_SIZE)
+                          + b"a" * BLOCK_SIZE)
+        with contextlib.suppress(ConnectionError):
+            assert replies.read(8)[4:] != bytes(4), "the delayed write has succeeded"
+    assert disk.read(BLOCK_SIZE) == b"b" * BLOCK_SIZE
 
 
 def test_pinned_name_needs_the_grant_from_before_it(cluster):

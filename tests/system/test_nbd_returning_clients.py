@@ -189,6 +189,19 @@ def test_client_keeps_its_name_through_the_exit_of_its_proxy(cluster):
         reuse_name(cluster)
 
 
+def test_detach_erases_only_ended_connections_of_known_names(cluster):
+    cluster.create_volume("disk", MIB)
+    address = urlsplit(cluster.get_node("agent").nbd_uri)
+    with socket.create_connection((address.hostname, address.port)) as client:
+        exchange_handshake(client)
+        result = cluster.run_command("volume", "detach", "disk", expected_status=1)
+        assert "still connected" in result.stderr
+        close_without_disconnect(client)
+    wait_for_disconnection(cluster)
+    assert cluster.get_error("volume", "detach", "disk", "missing")["code"] == "not_found"
+    assert_name_reserved_until_detach(cluster)
+
+
 def test_detach_names_the_session_of_a_dead_agent(cluster):
     cluster.create_volume("disk", MIB)
     with run_agent(cluster.create_host("host", "disk")) as get_uri:

@@ -45,6 +45,10 @@ def run_loss(cluster: Cluster, host: DatabaseHost, cache_count: int, max_load_se
     if not survival_seconds:
         restart_nodes(cluster, killed_names + destroyed_names)
     recovery = cluster.run_query("recover", "--all", "--accept-data-loss")
+    # The load's agent and nbdfuse were killed, and their marks would refuse the next attachment.
+    for owner_name in cluster.run_query("volume", "show", host.volume_name)["attached_hosts"]:
+        cluster.run_command("session", "close", owner_name)
+    cluster.run_command("volume", "detach", host.volume_name)
     transaction_count = host.verify_database()
     cluster.wait_for_health()
     return {"destroyed": sorted(destroyed_names), "killed": killed_names,

@@ -51,6 +51,8 @@ struct ClusterOptions {
   bool may_fill_pool = false;         // Only for writes to blocks that may be unallocated.
   bool may_fill_file_system = false;  // For any write or flush.
   bool may_fork_map = false;
+  // Otherwise controllers exit like those of 0.2.0, with no final mark and no cache image.
+  bool marks_final_state = false;
 
   ControlOptions control = make_control_options();
   ControllerOptions controller{.failure_timeout = kFailureTimeout};

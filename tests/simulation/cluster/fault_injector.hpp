@@ -77,7 +77,10 @@ class FaultInjector {
   void require_progress();
 
   // shutdown_faults.cpp
-  void shut_down_and_cut_power(double signal_probability);
+  void shut_down_all_nodes(double signal_probability);
+  // For shutdowns that must destage.
+  void cut_power_without_images();
+  void shut_down_without_pool();
   void shut_down_degraded_cluster();
   void restart_without_one_machine();
 

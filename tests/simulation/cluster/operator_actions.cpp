@@ -99,7 +99,7 @@ FaultInjector::Undo FaultInjector::shut_down_site() {
   cluster_.poll_until("every node exits", [&] {
     return std::ranges::none_of(cluster_.get_nodes(), &SimulatedNode::is_running);
   });
-  for (SimulatedNode& node : cluster_.get_nodes()) node.cut_power();
+  cut_power_without_images();
   network_.set_isolated(MemoryDatabase::kHost, false);
   restart_nodes_gradually();
   cluster_.wait_for_redundancy();

@@ -12,7 +12,9 @@ void FaultInjector::run_shutdowns(int shutdown_count) {
   for (; shutdown_count > 0; --shutdown_count) {
     cluster_.wait_for_quiescence();
     wait_for_trigger();
-    if (random_.draw_chance(0.5)) {
+    if (cluster_.get_environment().options.marks_final_state && random_.draw_chance(0.2)) {
+      shut_down_without_pool();
+    } else if (random_.draw_chance(0.5)) {
       shut_down_degraded_cluster();
     } else {
       restart_without_one_machine();
@@ -26,7 +28,7 @@ void FaultInjector::run_shutdowns(int shutdown_count) {
 }
 
 // Each node gets a signal with `signal_probability` per millisecond.
-void FaultInjector::shut_down_and_cut_power(double signal_probability) {
+void FaultInjector::shut_down_all_nodes(double signal_probability) {
   workload_.submit_burst();
   auto& nodes = cluster_.get_nodes();
   // The signal is repeated, because a simulated node ignores it until it has opened its disks.
@@ -36,8 +38,25 @@ void FaultInjector::shut_down_and_cut_power(double signal_probability) {
     }
     return std::ranges::none_of(nodes, &SimulatedNode::is_running);
   });
-  // No cache image is saved, because these shutdowns must destage.
-  for (SimulatedNode& node : nodes) node.cut_power();
+}
+
+void FaultInjector::cut_power_without_images() {
+  for (SimulatedNode& node : cluster_.get_nodes()) {
+    node.cut_power();
+    node.delete_cache_image();
+  }
+}
+
+// Only the cache images keep the dirty data.
+void FaultInjector::shut_down_without_pool() {
+  workload_.submit_burst();
+  cluster_.run_for(random_.draw_duration(10us, kFailureTimeout));
+  for (SimulatedNode& node : cluster_.get_nodes()) {
+    if (!node.is_controller()) node.kill();
+  }
+  shut_down_all_nodes(random_.draw_value({0.01, 0.2, 1.0}));
+  for (SimulatedNode& node : cluster_.get_nodes()) node.cut_power();
+  restart_nodes_gradually();
 }
 
 // A crashed node may still be down. Any other fault has just ended, but not the recovery from it.
@@ -49,7 +68,8 @@ void FaultInjector::shut_down_degraded_cluster() {
       std::ranges::all_of(cluster_.get_nodes(), &SimulatedNode::is_running);
   if (undo && (are_all_running || random_.draw_chance(0.5))) std::exchange(undo, nullptr)();
   if (!cluster_.is_redundant()) record_probe("simulation.degraded_shutdown");
-  shut_down_and_cut_power(random_.draw_value({0.01, 0.2, 1.0}));
+  shut_down_all_nodes(random_.draw_value({0.01, 0.2, 1.0}));
+  cut_power_without_images();
   if (undo) undo();
   restart_nodes_gradually();
 }
@@ -58,11 +78,11 @@ void FaultInjector::restart_without_one_machine() {
   if (random_.draw_chance(0.5)) {
     // After staggered signals, the last pool node may have the only current replicas. That is the
     // known failure RecoveryRace.ReadsWorkWithoutThePoolNodeThatShutDownLast.
-    shut_down_and_cut_power(1.0);
+    shut_down_all_nodes(1.0);
   } else {
     cluster_.run_admin_request({.operation = AdminOperation::kStopCluster});
-    for (SimulatedNode& node : cluster_.get_nodes()) node.cut_power();
   }
+  cut_power_without_images();
   faulty_hosts_.clear();
   const std::string absent_host = draw_node().get_host();
   spdlog::info("{} stays down", absent_host);

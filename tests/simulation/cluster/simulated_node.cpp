@@ -6,8 +6,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/test_hooks.hpp"
 #include "cache/cache_file.hpp"
-#include "cache/cache_history.hpp"
 #include "control/control_loop.hpp"
 #include "controller/replication/copy_worker.hpp"
 #include "map/map_format.hpp"
@@ -81,14 +81,10 @@ class SimulatedNode::Instance final : public ControlPort {
     control_loop_->shut_down([this] {
       environment_.world.schedule(1us, [&node = node_, reactor = process.get_reactors().front()] {
         if (reactor->is_stopped()) return;
-        if (node.is_controller()) {
-          node.needs_cache_image_ =
-              may_need_cache(node.get_map().get(), node.get_name(), node.get_incarnation());
-        } else {
-          node.final_record_ = {.incarnation = node.get_incarnation(), .is_exact = true};
-          for (const ShardMetrics& shard : node.get_metrics()) {
-            node.final_record_.numbers.push_back(shard.get_sequence_number());
-          }
+        if (node.is_controller()) return node.exit_controller(node.get_map());
+        node.final_record_ = {.incarnation = node.get_incarnation(), .is_exact = true};
+        for (const ShardMetrics& shard : node.get_metrics()) {
+          node.final_record_.numbers.push_back(shard.get_sequence_number());
         }
         node.kill();
       });
@@ -132,12 +128,16 @@ class SimulatedNode::Instance final : public ControlPort {
           region, *copy_workers_.back(), options));
       check_result(controller_shards_.back()->listen(description.get_endpoint(index)));
     }
-    CacheHistory history(node_.get_cache(), node_.cache_change_time_);
+    CacheHistory& history =
+        node_.cache_history_.emplace(node_.get_cache(), node_.cache_change_time_);
     history.record_change_time(node_.cache_change_time_);
     start_control_loop(
         {.id = identity->cache_id,
          .external_change_time = history.get_external_change_time(),
-         .update_cache_header = std::bind_front(&CacheHistory::update_sequence_number, history)});
+         .exited_start_version = history.get_exited_start_version(),
+         .update_cache_header = std::bind_front(&CacheHistory::update_sequence_number, &history),
+         .exit_map_version = history.get_exit_map_version(),
+         .marks_final_state = environment_.options.marks_final_state});
   }
 
   void open_disks() {
@@ -254,6 +254,7 @@ void SimulatedNode::start() {
   description_.incarnation = environment_.world.get_random().draw_bits();
   storage_incarnations_.push_back(description_.incarnation);
   needs_cache_image_ = false;
+  restore_cache_image();
   instance_ = std::make_unique<Instance>(*this);
 }
 
@@ -266,6 +267,28 @@ void SimulatedNode::kill() {
   const ByteVector contents(cache.begin(), cache.end());
   instance_.reset();
   store_bytes(cache.data(), contents);
+  // The crash guard knows no map.
+  if (is_controller() && environment_.options.marks_final_state) {
+    cache_history_->record_exit(cache_change_time_, nullptr, 0);
+  }
+}
+
+void SimulatedNode::exit_controller(const MapPointer& map) {
+  needs_cache_image_ = may_need_cache(map.get(), get_name(), get_incarnation());
+  kill();
+  if (!environment_.options.marks_final_state) return;
+  if (map != nullptr)
+    cache_history_->record_exit(cache_change_time_, map->find_node(get_name()), map->version);
+  const ByteSpan image = needs_cache_image_ ? get_cache() : ByteSpan();
+  cache_image_.assign(image.begin(), image.end());
+}
+
+void SimulatedNode::restore_cache_image() {
+  if (cache_image_.empty() || load_value<uint64_t>(get_cache().data()) != 0) return;
+  record_probe("simulation.restore_cache_image");
+  spdlog::info("restore the cache image of {}", get_name());
+  store_bytes(get_cache().data(), cache_image_);
+  touch_cache();
 }
 
 void SimulatedNode::shut_down() {
@@ -279,7 +302,11 @@ void SimulatedNode::cut_power() {
   environment_.world.get_network().set_powered(get_host(), false);
   if (is_running()) instance_->process.kill();
   instance_.reset();
-  if (is_controller()) erase_storage();
+  if (is_controller()) {
+    ByteVector image = std::move(cache_image_);
+    erase_storage();
+    cache_image_ = std::move(image);
+  }
   for (Disk& disk : disks_) disk.cut_power();
 }
 
@@ -288,6 +315,7 @@ void SimulatedNode::erase_storage() {
   spdlog::info("erase the storage of {}", get_name());
   if (is_controller()) {
     allocate_cache();
+    delete_cache_image();
   } else {
     saved_map_.clear();
   }

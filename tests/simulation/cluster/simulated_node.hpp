@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "cache/cache_history.hpp"
 #include "map/rollback.hpp"
 #include "shard/control_port.hpp"
 #include "simulation/cluster/environment.hpp"
@@ -35,11 +36,12 @@ class SimulatedNode {
   void kill();
   // As SIGTERM: the process exits once it has handed over its work.
   void shut_down();
-  // Also erases a controller's cache, and loses a pool node's unsynced writes.
+  // Also erases a controller's cache but not its image, and loses a pool node's unsynced writes.
   void cut_power();
 
   // These require a node that is not running.
   void erase_storage();
+  void delete_cache_image() { cache_image_.clear(); }
   void roll_back_storage(const StorageSnapshot& snapshot);
   // Restores one pool shard's file or, as a snapshot of the machine does, the cache and its change
   // time.
@@ -89,10 +91,16 @@ class SimulatedNode {
   };
 
   void allocate_cache();
+  void restore_cache_image();
+  // Ends the process of a controller that has shut down with `map`.
+  void exit_controller(const MapPointer& map);
 
   Environment& environment_;
   Node description_;
   std::unique_ptr<std::byte, CacheDeleter> cache_;
+  std::optional<CacheHistory> cache_history_;  // Of the last process.
+  // It stays until the next shutdown, which is longer than the product keeps it.
+  ByteVector cache_image_;
   uint64_t cache_change_time_ = 0;
   uint64_t last_change_time_ = 0;
   std::vector<Disk> disks_;

@@ -61,3 +61,7 @@ A replica that is left alone has the same window until the map records that. Sto
 
 `WritesThatFillTheFileDuringACheckpointStartAnother` no longer filled the file, because the limit paces its writes. Of 48 combinations of size and disk delay, one
 still hangs without its rule, and the test now uses that one.
+
+With real processes, four NBD clients overwrote and flushed a pool of two 64 MiB nodes at 94% of its capacity for 20 s, through a kill of both nodes and of a controller.
+In one run they wrote 2,390 MiB without an error, and the longest pass over 10 MiB took 0.9 s. None of 200 seeds from 3000001000 reached the limit, so only the unit tests are known to reach the copy.
+The cost for a nearly full shard was not measured.

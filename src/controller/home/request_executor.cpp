@@ -102,6 +102,9 @@ RequestExecutor::Outcome RequestExecutor::execute_request(Request& request) {
   const Outcome outcome = try_execute(request);
   auto reservation = std::move(reservation_);
   if (outcome == Outcome::kHandled) return outcome;
+  if (request.part.is_speculative != 0) {
+    return finish_request(request, IoStatus::kRetry);
+  }
   request.retain_payload();
   if (outcome != Outcome::kNeedsEvent && reservation && reservation->is_acquired()) {
     request.reservation = std::move(reservation);

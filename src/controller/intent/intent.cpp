@@ -131,7 +131,11 @@ void Intent::enter_phase(Phase phase) {
   const bool skips_anchor = phase == Phase::kStaging || phase == Phase::kConfirmingLocks ||
                             (phase == Phase::kUnlockingParts && write_span_ != 0);
   position_ = skips_anchor ? unstaged_length_ : 0;
+  if (phase == Phase::kStaging || phase == Phase::kUndoingSpeculation) {
+    position_ = std::max(position_, speculation_position_);
+  }
   attempt_ = nullptr;
+  later_attempts_.clear();
 }
 
 bool Intent::advance() {
@@ -221,8 +225,9 @@ void Intent::refuse_request(IoStatus status) {
   record_probe("controller.intent_refused");
   home_.shard.router.finish_request(*take_request(), status);
   // An earlier attempt may have locked the part at position_.
-  if (phase_ < Phase::kAwaitingConfirmation)
+  if (phase_ < Phase::kAwaitingConfirmation && !has_speculated_) {
     value_.length = std::min(value_.length, position_ + kBlockSize);
+  }
   enter_phase(phase_ >= Phase::kStaging ? Phase::kUnlockingParts : Phase::kDeleting);
   unstaged_length_ = 0;  // No payload is stored.
 }
@@ -237,6 +242,8 @@ bool Intent::take_step() {
       return run_parts(PartOperation::kCheckSpace, value_.length, Phase::kStaging);
     case Phase::kStaging:
       return run_parts(PartOperation::kStage, value_.length, Phase::kAwaitingConfirmation);
+    case Phase::kUndoingSpeculation:
+      return run_parts(PartOperation::kUnlock, value_.length, Phase::kStaging);
     case Phase::kAwaitingConfirmation:
       return await_confirmation();
     case Phase::kConfirmingLocks:
@@ -300,7 +307,8 @@ bool Intent::store_payload() {
   return true;
 }
 
-// Sends the parts one after another, in address order, which keeps the locks free of deadlock.
+// Handles the parts in address order. A write waits for a lock only while it has none after that
+// one, which keeps the locks free of deadlock.
 bool Intent::run_parts(PartOperation operation, uint32_t length, Phase next_phase) {
   if (attempt_) {
     const ShardContext& context = home_.shard;
@@ -345,10 +353,22 @@ bool Intent::run_parts(PartOperation operation, uint32_t length, Phase next_phas
     if (attempt_->status == IoStatus::kOk &&
         (operation != PartOperation::kReadPayload || append_loaded_payload(*attempt_))) {
       position_ += attempt_->length;
-    } else if (is_attempt_pending()) {
+      if (!later_attempts_.empty()) {
+        attempt_ = std::move(later_attempts_.front());
+        later_attempts_.pop_front();
+        return true;
+      }
+    } else if (is_any_attempt_pending()) {
       return false;
+    } else if (attempt_->is_speculative) {
+      record_probe("controller.speculation_failed");
+      speculation_position_ = position_;
+      enter_phase(is_rule_enabled("undo_failed_speculation") ? Phase::kUndoingSpeculation
+                                                             : Phase::kStaging);
+      return true;
     }
     attempt_ = nullptr;
+    later_attempts_.clear();
   }
   while (operation == PartOperation::kCheckSpace && position_ < length &&
          !space_.overwrite_extents.contains((value_.offset + position_) / kExtentSize)) {
@@ -367,16 +387,25 @@ bool Intent::run_parts(PartOperation operation, uint32_t length, Phase next_phas
   }
   const bool is_staged_read =
       operation == PartOperation::kReadPayload && position_ >= unstaged_length_;
-  send_part(is_staged_read ? PartOperation::kReadStaged : operation);
+  send_parts(is_staged_read ? PartOperation::kReadStaged : operation);
   return false;
 }
 
-bool Intent::is_attempt_pending() const {
+bool Intent::is_attempt_pending(const Attempt& attempt) const {
   const ClusterMap& map = home_.shard.get_map();
-  return std::max(map.get_slice(attempt_->key).epoch, get_range_losses(map, attempt_->key).pool) <=
-             attempt_->map_version &&
-         (!attempt_->status ||
-          home_.shard.reactor.get_time() - attempt_->start_time < kTickInterval);
+  if (std::max(map.get_slice(attempt.key).epoch, get_range_losses(map, attempt.key).pool) >
+      attempt.map_version) {
+    return false;
+  }
+  // A failed speculation is followed by a part that waits, and so needs no back-off.
+  return !attempt.status || (!attempt.is_speculative &&
+                             home_.shard.reactor.get_time() - attempt.start_time < kTickInterval);
+}
+
+bool Intent::is_any_attempt_pending() const {
+  return is_attempt_pending(*attempt_) ||
+         std::ranges::any_of(later_attempts_,
+                             [this](const auto& attempt) { return is_attempt_pending(*attempt); });
 }
 
 bool Intent::await_first_unlock() {
@@ -384,7 +413,8 @@ bool Intent::await_first_unlock() {
     enter_phase(Phase::kUnlockingAnchor);
     return true;
   }
-  if (!attempt_ || !is_attempt_pending()) send_part(PartOperation::kCheckLock);
+  if (!attempt_ || !is_attempt_pending(*attempt_))
+    attempt_ = send_part(PartOperation::kCheckLock, position_);
   return false;
 }
 
@@ -404,100 +434,6 @@ bool Intent::skip_lost_blocks() {
 void Intent::skip_whole_blocks() {
   if ((value_.offset + position_) % kBlockSize != 0) return;
   position_ += (value_.length - position_) / kBlockSize * kBlockSize;
-}
-
-// A record at the part's first block can hold `max_block_count` blocks.
-uint32_t Intent::choose_part_length(PartOperation operation, uint64_t max_block_count) const {
-  const uint32_t remaining_length = value_.length - position_;
-  if (operation == PartOperation::kReadPayload) {
-    return std::min(unstaged_length_ - position_,
-                    position_ < single_block_read_end_ ? kBlockSize : kExtentSize);
-  }
-  const uint64_t offset = value_.offset + position_;
-  const uint64_t first_block = offset / kBlockSize;
-  uint64_t end = std::min(offset + remaining_length, (first_block + max_block_count) * kBlockSize);
-  if (operation == PartOperation::kCheckEdge || phase_ == Phase::kAwaitingFirstUnlock ||
-      (operation == PartOperation::kReadStaged && position_ < single_block_read_end_)) {
-    end = std::min(end, (first_block + 1) * kBlockSize);
-  }
-  if (operation == PartOperation::kLockAndApply) {
-    // The blocks of a part are either all damaged or all intact.
-    uint64_t end_block = first_block + 1;
-    while (end_block * kBlockSize < end &&
-           damaged_blocks_.contains(end_block) == damaged_blocks_.contains(first_block)) {
-      ++end_block;
-    }
-    end = std::min(end, end_block * kBlockSize);
-    // With at most one partly written block, a part can tell which block the pool found damaged.
-    if (offset % kBlockSize != 0 && end % kBlockSize < end - offset) end -= end % kBlockSize;
-    if (value_.is_trim != 0 && end > (first_block + 1) * kBlockSize) {
-      end = offset % kBlockSize != 0 ? (first_block + 1) * kBlockSize : end - end % kBlockSize;
-    }
-  }
-  return static_cast<uint32_t>(end - offset);
-}
-
-void Intent::send_part(PartOperation operation) {
-  ShardContext& context = home_.shard;
-  const IntentId& id = value_.id;
-  IoRequest header{.session_id = id.session_id,
-                   .request_id = id.request_id,
-                   .volume_id = id.volume_id,
-                   .offset = value_.offset + position_,
-                   .operation = value_.is_trim != 0 ? IoOperation::kTrim : IoOperation::kWrite,
-                   .flags = request_ != nullptr && request_->is_fua() ? kIoFua : uint16_t{0},
-                   .logical_time = logical_time_,
-                   .writer_id = request_ != nullptr ? request_->header.writer_id : 0};
-  const bool is_payload_read = operation == PartOperation::kReadPayload;
-  const uint64_t first_block = is_payload_read ? id.anchor_block : header.offset / kBlockSize;
-  const RoutingKey key = get_routing_key(id.volume_id, first_block);
-  const Slice& slice = context.get_map().get_slice(key);
-  if (!slice.home) return;
-  const uint32_t length = choose_part_length(operation, count_blocks_in_record(slice, key));
-  header.length = length;
-  uint32_t block_count = count_touched_blocks(header.offset, length);
-  if (is_payload_read) {
-    header.operation = IoOperation::kRead;
-    header.offset = position_;
-  } else if (operation == PartOperation::kReadStaged) {
-    header.operation = IoOperation::kRead;
-    header.length = block_count * kBlockSize;
-  } else if (operation == PartOperation::kCheckEdge) {
-    header.operation = IoOperation::kTrim;
-  } else if (operation != PartOperation::kLockAndApply &&
-             (operation != PartOperation::kStage || value_.is_trim != 0)) {
-    header.operation = IoOperation::kTrim;
-    header.offset = first_block * kBlockSize;
-    header.length = block_count * kBlockSize;
-  }
-  ByteSpan data;
-  if (header.operation == IoOperation::kWrite) {
-    data = get_payload().subspan(position_, length);
-  } else {
-    block_count = 0;
-  }
-
-  auto attempt = std::make_shared<Attempt>(
-      Attempt{key, context.get_map().version, context.reactor.get_time(), length});
-  const auto handle_reply = [attempt](const IoReply& reply, ByteSpan body) {
-    attempt->status = reply.status;
-    attempt->body.assign(body.begin(), body.end());
-  };
-  const bool is_damaged =
-      damaged_blocks_.contains(first_block) && is_rule_enabled("mark_damaged_parts");
-  const PartHeader part{id.anchor_block, static_cast<MapVersion>(id.map_version), operation,
-                        static_cast<uint16_t>(is_damaged), write_span_};
-  PeerLink& link = context.get_peer_link(slice.home->shard);
-  std::byte* output = link.send_request(MessageType::kPartRequest, header,
-                                        sizeof part + block_count * sizeof(uint32_t) + data.size(),
-                                        home_.bind_callback(handle_reply));
-  if (output == nullptr) return;
-  output = store_value(output, part);
-  for (uint32_t index = 0; index < block_count; ++index) {
-    output = store_value(output, compute_checksum(get_block_fragment(data, header.offset, index)));
-  }
-  store_bytes(output, data);
-  attempt_ = std::move(attempt);
 }
 
 bool Intent::append_loaded_payload(Attempt& attempt) {

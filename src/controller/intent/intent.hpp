@@ -2,6 +2,7 @@
 // If that block's range is lost, the home of each surviving lock has one.
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <optional>
 #include <set>
@@ -61,6 +62,7 @@ class Intent {
     kCheckingEdges,
     kCheckingSpace,
     kStaging,
+    kUndoingSpeculation,
     kAwaitingConfirmation,
     kConfirmingLocks,
     kStoringPayload,
@@ -82,6 +84,7 @@ class Intent {
     MapVersion map_version = 0;
     Timestamp start_time;
     uint32_t length = 0;
+    bool is_speculative = false;
     std::optional<IoStatus> status;
     ByteVector body;
   };
@@ -118,11 +121,17 @@ class Intent {
   void skip_whole_blocks();
   // Advances position_ to the next block that is not lost, or to the end. Returns whether it moved.
   bool skip_lost_blocks();
-  // Whether attempt_ has no answer that ends it, and may not be repeated yet.
-  [[nodiscard]] bool is_attempt_pending() const;
-  [[nodiscard]] uint32_t choose_part_length(PartOperation operation,
-                                            uint64_t max_block_count) const;
-  void send_part(PartOperation operation);
+  // Whether `attempt` has no answer that ends it, and may not be repeated yet.
+  [[nodiscard]] bool is_attempt_pending(const Attempt& attempt) const;
+  [[nodiscard]] bool is_any_attempt_pending() const;
+  [[nodiscard]] uint32_t choose_part_length(PartOperation operation, uint32_t position) const;
+  // Whether the parts from position_ on may be in flight together.
+  [[nodiscard]] bool can_pipeline(PartOperation operation) const;
+  // Sends the part at position_ and, if possible, the following ones.
+  void send_parts(PartOperation operation);
+  // Returns null if the part's slice has no reachable home.
+  std::shared_ptr<Attempt> send_part(PartOperation operation, uint32_t position,
+                                     bool is_speculative = false);
   [[nodiscard]] bool append_loaded_payload(Attempt& attempt);
 
   HomeContext& home_;
@@ -148,7 +157,10 @@ class Intent {
   std::set<uint64_t> damaged_blocks_;  // The volume's blocks whose payload is corrupt.
   uint32_t position_ = 0;              // The bytes of the write that the phase has finished.
   WriteVersion awaited_version_ = 0;
-  std::shared_ptr<Attempt> attempt_;
+  std::shared_ptr<Attempt> attempt_;                     // At position_.
+  std::deque<std::shared_ptr<Attempt>> later_attempts_;  // Of the following parts, without a gap.
+  uint32_t speculation_position_ = 0;  // Of the part at which a speculation has last failed.
+  bool has_speculated_ = false;        // Parts after position_ may be locked.
   std::optional<Challenge> challenge_;
 };
 

@@ -102,7 +102,10 @@ struct PartHeader {
   uint64_t anchor_block = 0;
   MapVersion intent_map_version = 0;
   PartOperation operation{};
-  uint16_t is_damaged = 0;  // The data of kLockAndApply is lost, so reads of its blocks must fail.
+  uint8_t is_damaged = 0;  // The data of kLockAndApply is lost, so reads of its blocks must fail.
+  // A kStage that is sent beside others, and so out of address order. It gets kRetry instead of
+  // waiting.
+  uint8_t is_speculative = 0;
   uint32_t write_span = 0;  // As in LockValue.
   uint32_t reserved = 0;
 };

@@ -19,33 +19,52 @@ bool wait_for_idle_hosts(Scenario& scenario, Duration timeout) {
                             timeout);
 }
 
-// Expected to fail: overlapping writes run one at a time, with three round trips for each slice.
-TEST(WriteProgress, OverlappingWritesAcrossManySlicesCompleteWithin30Seconds) {
-  constexpr uint64_t kBlockCount = 40;
-  const auto script = [](bool splits_slice, Scenario& scenario) {
-    if (splits_slice) {
-      std::set<RoutingKey> keys;
-      for (uint64_t block = kNextBlock + 1; block < kBlock + kBlockCount; ++block)
-        keys.insert(scenario.get_key(block));
-      scenario.propose(make_forced_split(keys));
-      scenario.wait_until("each block has its own slice", [&] {
-        return scenario.get_slice(kBlock + kBlockCount - 1).first_key == *keys.rbegin();
-      });
-    }
-    scenario.get_network().get_options().max_delay = 5ms;
-    for (size_t index = 0; index < 128; ++index)
-      scenario.submit(index % scenario.get_hosts().size(), RequestType::kWrite, kBlock,
-                      kBlockCount);
-    const bool is_in_time = wait_for_idle_hosts(scenario, 30s);
-    Scenario::require(wait_for_idle_hosts(scenario, 120s), "that the writes complete at all");
-    scenario.finish_scenario();
-    Scenario::require(is_in_time, "no wait above 30 s");
-  };
+constexpr uint64_t kSliceCount = 40;
+
+void split_into_blocks(Scenario& scenario) {
+  std::set<RoutingKey> keys;
+  for (uint64_t block = kNextBlock + 1; block < kBlock + kSliceCount; ++block)
+    keys.insert(scenario.get_key(block));
+  scenario.propose(make_forced_split(keys));
+  scenario.wait_until("each block has its own slice", [&] {
+    return scenario.get_slice(kBlock + kSliceCount - 1).first_key == *keys.rbegin();
+  });
+}
+
+// The writes end at the same block, and start at `anchor_count` different ones.
+void run_overlapping_writes(bool splits_slice, uint64_t anchor_count, Scenario& scenario) {
+  if (splits_slice) split_into_blocks(scenario);
+  scenario.get_network().get_options().max_delay = 5ms;
+  for (size_t index = 0; index < 128; ++index) {
+    const uint64_t offset = index * 7 % anchor_count;
+    scenario.submit(index % scenario.get_hosts().size(), RequestType::kWrite, kBlock + offset,
+                    kSliceCount - offset);
+  }
+  if (!wait_for_idle_hosts(scenario, 30s)) throw SimulationFailure("timeout: a wait above 30 s");
+  scenario.finish_scenario();
+}
+
+ClusterOptions make_overlap_options() {
   ClusterOptions options = make_scenario_options();
   options.host_count = 4;
   options.shard_cache_size = size_t{2} << 20;
-  EXPECT_EQ(run_script(std::bind_front(script, false), options, 1), "");
-  expect_known_failure("no wait above 30 s", std::bind_front(script, true), options);
+  return options;
+}
+
+TEST(WriteProgress, OverlappingWritesAcrossManySlicesCompleteWithin30Seconds) {
+  const ClusterOptions options = make_overlap_options();
+  EXPECT_EQ(run_script(std::bind_front(run_overlapping_writes, false, 1), options, 1), "");
+  const auto script = std::bind_front(run_overlapping_writes, true, 1);
+  EXPECT_EQ(run_script(script, options, 1), "");
+  EXPECT_EQ(run_script(script, options, 1, "pipeline_parts"), "timeout: a wait above 30 s");
+}
+
+TEST(WriteProgress, OverlappingWritesWithDifferentFirstSlicesCompleteWithin30Seconds) {
+  const ClusterOptions options = make_overlap_options();
+  const auto script = std::bind_front(run_overlapping_writes, true, 20);
+  EXPECT_EQ(run_script(script, options, 1), "");
+  EXPECT_EQ(run_script(script, options, 1, "undo_failed_speculation"),
+            "timeout: a wait above 30 s");
 }
 
 // The product's timeouts.

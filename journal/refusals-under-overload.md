@@ -43,7 +43,7 @@ A write that was refused once was submitted before that refusal. The first idea 
 blocks since. That loses data: the covering write can be an ended process's, which arrives between the two attempts of its successor's.
 So the covering write needs a `shard_time` after the refusal. Alone, that would seldom apply at the second attempt, because such a write
 waits in the same queue. But if the conflicting write was refused earlier than this one, this one may simply replace it. Together, the two
-rules order all second attempts by their refusals. [The protocol](../docs/protocol.md#refused-writes) has the rules and the argument for their safety.
+rules order all second attempts by their refusals. [Hold and confirm](hold-and-confirm.md) has since replaced them.
 
 Four controllers with 256 MiB each and the benchmark on six shared cores, in alternating runs of 12 s. "Before" is 9d3f276, optimized, and "after" was built with `-O1`.
 

@@ -16,4 +16,4 @@ A write across slices visits them in turn, three times, and overlapping ones wai
 under 4 s in two slices, and about 70 s if each block has its own, with up to 5 ms per message. One host with 128 similar writes also waits for over 30 s.
 Seed 1000005814, which times out at 9d3f276, has such slices.
 
-**Open.** No fix was tried. `WriteProgress.OverlappingWritesAcrossManySlicesCompleteWithin30Seconds` is expected to fail.
+**Fixed** by [sending the parts together](pipelined-parts.md).

@@ -15,7 +15,7 @@ namespace {
 
 constexpr size_t kMaxTimeoutExponent = 8;
 constexpr uint32_t kMaxResendExponent = 2;
-constexpr Duration kRelayCheckInterval = std::chrono::milliseconds(100);
+constexpr Duration kConnectionCheckInterval = std::chrono::milliseconds(100);
 constexpr Duration kSearchInterval = std::chrono::seconds(30);
 constexpr size_t kMaxSearchCount = 8;
 
@@ -170,15 +170,10 @@ void AdminClient::check_timeouts() {
 }
 
 bool AdminClient::handle_message(Channel& /*channel*/, const Message& message) {
-  if (message.type == MessageType::kWriteBarrier) {
-    return barrier_handler_ && handle_encoded<BarrierMessage>(message, barrier_handler_);
-  }
   if (message.type != MessageType::kAdminReply) return false;
   Result<AdminReply> reply = decode_value<AdminReply>(message.body, "admin reply");
   if (!reply || messenger_.get_map() == nullptr) return false;
-  if (!std::exchange(is_channel_ready_, true) && barrier_handler_) {
-    send_barrier({.source = barrier_session_id_});
-  }
+  is_channel_ready_ = true;
   failure_count_ = 0;
   slow_map_count_ = 0;
   last_failure_.clear();
@@ -231,9 +226,9 @@ void AdminClient::complete_request(std::list<PendingRequest>::iterator request,
 
 void AdminClient::handle_close(Channel& channel, int error) {
   channel_id_ = 0;
-  if (is_channel_ready_ && relay_timer_ != nullptr) {
+  if (is_channel_ready_ && connection_timer_ != nullptr) {
     next_ping_time_ = {};
-    schedule_relay_check();
+    schedule_connection_check();
   }
   const bool is_denial = error == EACCES || error == EKEYREVOKED;
   const bool is_specific = is_denial || error == EPROTO || is_resource_shortage(error);
@@ -267,30 +262,18 @@ void AdminClient::deny_unsent_requests() {
 }
 
 void AdminClient::handle_map(const ClusterMap* /*previous*/) {
-  if (relay_timer_ != nullptr) check_relay();
+  if (connection_timer_ != nullptr) check_connection();
 }
 
-void AdminClient::subscribe_to_barriers(SessionId session_id, BarrierHandler handler) {
-  barrier_session_id_ = session_id;
-  barrier_handler_ = std::move(handler);
-  schedule_relay_check();
-  send_barrier({.source = session_id});
-}
-
-void AdminClient::send_barrier(const BarrierMessage& message) {
-  if (!is_connected()) return;
-  send_encoded(*messenger_.find_channel(channel_id_), MessageType::kWriteBarrier, message);
-}
-
-void AdminClient::schedule_relay_check() {
-  relay_timer_ = reactor_.add_timer(
-      std::max(next_ping_time_ - reactor_.get_time(), kRelayCheckInterval), [this] {
-        check_relay();
-        schedule_relay_check();
+void AdminClient::schedule_connection_check() {
+  connection_timer_ = reactor_.add_timer(
+      std::max(next_ping_time_ - reactor_.get_time(), kConnectionCheckInterval), [this] {
+        check_connection();
+        schedule_connection_check();
       });
 }
 
-// An evicted controller relays nothing, and is not asked for its reports of open volumes.
+// An evicted controller announces no map, and is not asked for its reports of open volumes.
 void AdminClient::leave_evicted_controller() {
   if (!is_connected()) return;
   const ClusterMap& map = *messenger_.get_map();
@@ -315,7 +298,7 @@ void AdminClient::leave_unconfirmed_controller() {
 }
 
 // A silent controller is replaced when a request times out.
-void AdminClient::check_relay() {
+void AdminClient::check_connection() {
   leave_evicted_controller();
   if (!requests_.empty() || reactor_.get_time() < next_ping_time_) return;
   next_ping_time_ = reactor_.get_time() + options_.attempt_timeout;

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "admin/admin_messages.hpp"
-#include "admin/barrier_message.hpp"
 #include "base/log_limiter.hpp"
 #include "io/reactor.hpp"
 #include "map/map_store.hpp"
@@ -47,12 +46,8 @@ class AdminClient final : private MessageHandler {
   // Concurrent requests take effect in any order.
   void submit(AdminRequest request, Duration timeout, Callback callback);
 
-  using BarrierHandler = std::function<void(const BarrierMessage&)>;
-  // From now on, stays connected to a controller that is up, which relays the barrier messages of
-  // `session_id`. Replaces the previous subscription.
-  void subscribe_to_barriers(SessionId session_id, BarrierHandler handler);
-  // Drops the message unless the client is connected.
-  void send_barrier(const BarrierMessage& message);
+  // From now on, stays connected to a controller that is up, which announces each map version.
+  void stay_connected() { schedule_connection_check(); }
   [[nodiscard]] bool is_connected() const { return channel_id_ != 0 && is_channel_ready_; }
 
  private:
@@ -80,10 +75,10 @@ class AdminClient final : private MessageHandler {
   void deny_unsent_requests();
   void renew_sessions();
   void schedule_close(const AdminRequest& failed_close);
-  void schedule_relay_check();
+  void schedule_connection_check();
   void leave_evicted_controller();
   void leave_unconfirmed_controller();
-  void check_relay();
+  void check_connection();
   [[nodiscard]] std::vector<Endpoint> list_endpoints() const;
 
   Reactor& reactor_;
@@ -105,12 +100,10 @@ class AdminClient final : private MessageHandler {
   std::unique_ptr<Registration> timeout_timer_;
   std::unique_ptr<Registration> renewal_timer_;
   std::unique_ptr<Registration> close_timer_;
-  SessionId barrier_session_id_ = 0;
-  BarrierHandler barrier_handler_;
   Timestamp next_ping_time_{};
   Timestamp next_search_time_{};
   size_t untried_count_ = 0;  // The controllers that the current search may still try.
-  std::unique_ptr<Registration> relay_timer_;
+  std::unique_ptr<Registration> connection_timer_;
 };
 
 }  // namespace symblock

@@ -54,9 +54,6 @@ class CompletionHandler {
   //   EINVAL     A controller refused the request.
   //   ECANCELED  The request's writer has ended. An earlier attempt may have been applied.
   virtual void handle_completion(BlockRequest& request, int error) = 0;
-  // Whether the process for which this handler submits its writes and trims may have ended. The
-  // client asks before each attempt.
-  virtual bool is_abandoned() { return false; }
 };
 
 // The request and its buffer stay valid and unmodified until its completion, or until the client is

@@ -298,6 +298,7 @@ bool Router::handle_message(Channel& channel, const Message& message) {
   // A forwarder may be the source of any other status.
   if (reply->status == IoStatus::kOk || reply->status == IoStatus::kUnconfirmed) {
     shard_times_[get_shard_key(operation->home)] = reply->shard_time;
+    reply_map_version_ = std::max(reply_map_version_, message.map_version);
   }
   // The home has returned a write that waits for the pool, and so probably for a new map.
   if (was_half_full && reply->status == IoStatus::kRetry && link.get_shard() == operation->home &&

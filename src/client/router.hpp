@@ -51,6 +51,9 @@ class Router final : private MessageHandler {
   // Hold and confirm: router_challenges.cpp.
   WriterId allocate_writer_id();
   [[nodiscard]] const ShardTimes& get_shard_times() const { return shard_times_; }
+  [[nodiscard]] bool has_times_of_newer_map() const {
+    return reply_map_version_ > get_map_version();
+  }
   [[nodiscard]] static bool is_writer_ended(const ClientOperation& operation);
   // Returns null if the attempt with `tag` has been answered or superseded.
   [[nodiscard]] const ClientOperation* find_operation(uint64_t tag) const;
@@ -184,7 +187,8 @@ class Router final : private MessageHandler {
   std::vector<Attempt> attempts_;
   ObjectPool<Flow> flow_pool_;
   tsl::robin_map<uint64_t, Link*, IntegerHash> links_by_shard_;
-  ShardTimes shard_times_;  // Of each shard's last reply.
+  ShardTimes shard_times_;            // Of each shard's last reply.
+  MapVersion reply_map_version_ = 0;  // The highest of those replies.
   std::unique_ptr<Registration> timer_;
   HotRangeTable hot_ranges_{IntegerHash()(session_id_)};
 

@@ -10,7 +10,7 @@ WriterId Router::allocate_writer_id() {
 
 bool Router::is_writer_ended(const ClientOperation& operation) {
   const BlockRequest& request = *operation.request;
-  return request.writer != nullptr ? request.writer->has_ended_ : request.handler->is_abandoned();
+  return request.writer != nullptr && request.writer->has_ended_;
 }
 
 void Router::add_evidence(const ClientOperation& operation, IoRequest& header) {
@@ -24,7 +24,6 @@ void Router::add_evidence(const ClientOperation& operation, IoRequest& header) {
                                 : shard_times_;
   const auto time = times.find(get_shard_key(operation.home));
   header.shard_time = time != times.end() ? time->second : 0;
-  if (writer == nullptr && is_writer_ended(operation)) header.shard_time = 0;
   header.timeout_count = operation.timeout_count;
 }
 
@@ -54,8 +53,7 @@ bool Router::handle_challenge(Channel& channel, ByteSpan body) {
   if (writer != nullptr && is_rule_enabled("confirm_per_writer")) {
     writer->add_challenge(*challenge);
   } else {
-    answer_challenge(*challenge,
-                     operation != nullptr && (writer != nullptr || !is_writer_ended(*operation)));
+    answer_challenge(*challenge, operation != nullptr);
   }
   return true;
 }

@@ -22,7 +22,8 @@ std::set<const BlockRequest*> Writer::list_challenged_requests() const {
 }
 
 void Writer::start_probe() {
-  probe_times_ = router_.get_shard_times();
+  // A map version can end the writer, so no time of a version that is still unknown is evidence.
+  probe_times_ = router_.has_times_of_newer_map() ? evidence_ : router_.get_shard_times();
   probed_count_ = challenges_.size();
   is_probing_ = true;
 }

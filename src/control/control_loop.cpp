@@ -4,7 +4,6 @@
 
 #include "control/admin_service.hpp"
 #include "control/admission.hpp"
-#include "control/barrier_relay.hpp"
 #include "control/control_context.hpp"
 #include "control/disk_watchdog.hpp"
 #include "control/map_announcement.hpp"
@@ -143,11 +142,6 @@ class ControlLoop::Implementation final : private MessageHandler {
                admin_service_.handle_request(channel, std::move(envelope));
              });
     }
-    if (message.type == MessageType::kWriteBarrier) {
-      return handle_encoded<BarrierMessage>(message, [&](BarrierMessage body) {
-        barrier_relay_.handle_message(channel, std::move(body));
-      });
-    }
     if (message.type == MessageType::kDatabaseReadRequest &&
         channel.get_peer().credential.role == CredentialRole::kNode) {
       peer_reads_.handle_request(channel);
@@ -210,7 +204,6 @@ class ControlLoop::Implementation final : private MessageHandler {
 
   void handle_close(Channel& channel, int error) override {
     admin_service_.handle_close(channel);
-    barrier_relay_.handle_close(channel);
     const auto [id, node, incarnation] = context_.remove_channel(channel);
     if (node == 0 || !is_running()) return;
     // A new process refuses a connection that was meant for its predecessor.
@@ -246,7 +239,6 @@ class ControlLoop::Implementation final : private MessageHandler {
   ShutdownDestage destage_{context_};
   NodeShutdown shutdown_{context_, maintainer_, monitor_, destage_};
   AdminService admin_service_{context_, maintainer_, collector_};
-  BarrierRelay barrier_relay_{context_};
   PeerReads peer_reads_{context_};
   MapVersion announced_version_ = 0;
   MapVersion announced_commit_version_ = 0;

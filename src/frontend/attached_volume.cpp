@@ -9,6 +9,13 @@
 #include "map/pinned_name.hpp"
 
 namespace symblock {
+namespace {
+
+// The replies to the pings are the writer's first evidence. A shard that takes longer challenges
+// the first write instead.
+constexpr Duration kMaxPingWait = std::chrono::milliseconds(50);
+
+}  // namespace
 
 AttachedVolume::AttachedVolume(ClusterAccess& cluster, RequestMetrics& metrics, Target target)
     : cluster_(cluster),
@@ -18,14 +25,19 @@ AttachedVolume::AttachedVolume(ClusterAccess& cluster, RequestMetrics& metrics, 
       attachment_id_(session_.attachments.record_open({.volume_id = target_.volume.id,
                                                        .export_name = target_.export_name,
                                                        .is_writable = target_.is_writable})),
-      is_pinned_(is_pinned_name(target_.export_name)) {}
+      is_pinned_(is_pinned_name(target_.export_name)),
+      ping_deadline_(session_.context.reactor.get_time() + kMaxPingWait) {
+  if (target_.is_writable) session_.client.connect_all();
+}
 
 bool AttachedVolume::is_open_pending() const {
-  return session_.attachments.is_pending(attachment_id_);
+  return session_.attachments.is_pending(attachment_id_) ||
+         (target_.is_writable && session_.context.reactor.get_time() < ping_deadline_ &&
+          session_.client.has_unanswered_pings());
 }
 
 // Only a committed attachment shows that the name is current, and keeps it from being reused.
-Result<Attachment> AttachedVolume::finish_open() {
+Result<void> AttachedVolume::finish_open() {
   const MapPointer map = session_.context.store.get_map();
   const Attachment* attachment = map->find_attachment(attachment_id_);
   const Result<MapVersion> open_version =
@@ -38,7 +50,7 @@ Result<Attachment> AttachedVolume::finish_open() {
   open_volume_ =
       cluster_.get_open_volume_reporter().add_open_volume(volume.id, volume.earlier_open_version);
   is_open_ = true;
-  return *attachment;
+  return {};
 }
 
 // The name may have passed to another volume before the attachment reserved it.
@@ -81,6 +93,16 @@ bool AttachedVolume::is_superseded() const {
   return attachment != nullptr && attachment->is_superseded;
 }
 
+void AttachedVolume::create_writer(Handler& handler) {
+  handler_ = &handler;
+  writer_.emplace(session_.client, handler);
+}
+
+void AttachedVolume::confirm_probe() {
+  if (is_superseded()) return writer_->end();
+  writer_->confirm_probe();
+}
+
 Result<void> AttachedVolume::submit(FrontEndRequest& request) {
   if ((request.type == RequestType::kWrite || request.type == RequestType::kTrim) &&
       is_superseded()) {
@@ -88,6 +110,7 @@ Result<void> AttachedVolume::submit(FrontEndRequest& request) {
   }
   request.volume = target_.volume;
   request.handler = this;
+  request.writer = is_rule_enabled("frontend.writer_per_connection") ? &*writer_ : nullptr;
   return session_.client.submit(request).map([this] { ++unfinished_count_; });
 }
 
@@ -117,6 +140,11 @@ AttachedVolume::Status AttachedVolume::get_status() const {
                          (grant == nullptr || grant->allows_writes(target_.volume.open_version));
   return {.size = volume->size,
           .access = can_write ? granted_access : std::min(granted_access, VolumeAccess::kReadOnly)};
+}
+
+void AttachedVolume::handle_disconnection() {
+  open_volume_.reset();
+  if (writer_) writer_->end();
 }
 
 void AttachedVolume::close(CloseReason reason) {

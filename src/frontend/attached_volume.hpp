@@ -2,8 +2,10 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
+#include "client/writer.hpp"
 #include "frontend/cluster_access.hpp"
 #include "frontend/request_pool.hpp"
 #include "map/volume_access.hpp"
@@ -14,6 +16,8 @@ namespace symblock {
 // only be destroyed.
 class AttachedVolume final : private CompletionHandler {
  public:
+  class Handler : public CompletionHandler, public Writer::Handler {};
+
   struct Target {
     std::string export_name;  // As the client sent it.
     VolumeHandle volume;
@@ -38,11 +42,15 @@ class AttachedVolume final : private CompletionHandler {
   [[nodiscard]] bool is_open_pending() const;
   // Checks the name, the grant and accepted losses, once the open is no longer pending. Call close
   // after a failure too.
-  Result<Attachment> finish_open();
-  // `handler` receives the completions of all requests.
-  void set_handler(CompletionHandler& handler) { handler_ = &handler; }
+  Result<void> finish_open();
+  // Call it once, after finish_open. `handler` receives all completions and challenges. The writer
+  // has no evidence until its first probe is confirmed.
+  void create_writer(Handler& handler);
+  Writer& get_writer() { return *writer_; }
+  // Use it instead of Writer::confirm_probe. It ends the writer of a superseded connection.
+  void confirm_probe();
 
-  // As Client::submit. Sets the request's volume and handler.
+  // As Client::submit. Sets the request's volume, handler and writer.
   Result<void> submit(FrontEndRequest& request);
   [[nodiscard]] bool is_drained() const { return unfinished_count_ == 0; }
   [[nodiscard]] Status get_status() const;
@@ -50,21 +58,18 @@ class AttachedVolume final : private CompletionHandler {
   // Call it before each write or trim, and hold that back while it returns false. The first one by
   // a pinned name waits until the map has superseded the name's older connections.
   bool prepare_write();
-  // Whether a newer connection with the same pinned name has begun to write. This one's writes then
-  // fail, and it must confirm no challenge.
-  [[nodiscard]] bool is_superseded() const;
 
-  // The client has gone, although its requests may be unfinished.
-  void handle_disconnection() { open_volume_.reset(); }
+  // The client has gone, although its requests may be unfinished. Ends the writer.
+  void handle_disconnection();
   // Requires is_drained. The last call.
   void close(CloseReason reason);
 
-  [[nodiscard]] AttachmentId get_attachment_id() const { return attachment_id_; }
-
  private:
   [[nodiscard]] Result<void> check_name(const ClusterMap& map, const Attachment* attachment) const;
+  // Whether a newer connection with the same pinned name has begun to write. This one's writes then
+  // fail, and it must confirm no challenge.
+  [[nodiscard]] bool is_superseded() const;
   void handle_completion(BlockRequest& request, int error) override;
-  bool is_abandoned() override { return is_superseded() || handler_->is_abandoned(); }
 
   ClusterAccess& cluster_;
   FrontEndSession& session_;
@@ -74,6 +79,8 @@ class AttachedVolume final : private CompletionHandler {
   const bool is_pinned_;
   bool has_prepared_write_ = false;
   MapVersion write_version_ = 0;  // If not 0, its older connections are superseded in this version.
+  const Timestamp ping_deadline_;
+  std::optional<Writer> writer_;
   OpenVolumePointer open_volume_;
   CompletionHandler* handler_ = nullptr;
   uint32_t unfinished_count_ = 0;

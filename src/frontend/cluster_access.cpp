@@ -15,15 +15,13 @@ constexpr Duration kSessionLimitRetryDelay = std::chrono::seconds(10);
 }  // namespace
 
 ClusterAccess::ClusterAccess(Reactor& reactor, MapStore& store, const FrontEndOptions& options,
-                             std::string host_name, Startup& startup,
-                             WriteOrder::Registry& write_orders, RequestMetrics& metrics,
+                             std::string host_name, Startup& startup, RequestMetrics& metrics,
                              std::function<void()> handle_session_close)
     : reactor_(reactor),
       store_(store),
       options_(options),
       host_name_(std::move(host_name)),
       startup_(startup),
-      write_orders_(write_orders),
       metrics_(metrics),
       is_startup_owner_(!startup.is_claimed.exchange(true)),
       handle_session_close_(std::move(handle_session_close)),
@@ -48,9 +46,8 @@ void ClusterAccess::maintain_session() {
   const MapPointer map = store_.get_map();
   if (session_ != nullptr) {
     const Client& client = session_->client;
-    if (map->find_session(client.get_session_id()) != nullptr && !client.is_session_closed()) {
-      return session_->barrier_requester.handle_map();
-    }
+    if (map->find_session(client.get_session_id()) != nullptr && !client.is_session_closed())
+      return;
     record_probe("nbd.session_closed");
     closed_session_id_ = client.get_session_id();
     spdlog::warn("NBD session {:#x} was closed; dropping its connections", closed_session_id_);
@@ -73,7 +70,8 @@ void ClusterAccess::maintain_session() {
   }
 }
 
-// Only the next session's writes wait for those of the closed ones, in BarrierRequester.
+// It need not wait for the fence: nobody confirms a closed session's writes, so none of them can
+// replace one of the next session.
 void ClusterAccess::close_stale_sessions() {
   AdminRequest request{.operation = AdminOperation::kCloseSessions, .returns_at_commit = true};
   if (closed_session_id_ != 0) {
@@ -98,10 +96,8 @@ void ClusterAccess::open_session(NodeId owner_node) {
            if (session == nullptr) return;
            session_ = std::make_unique<FrontEndSession>(
                SessionContext{reactor_, store_, admin_client_, options_, *session, host_name_},
-               get_identity(), write_orders_, metrics_);
-           admin_client_.subscribe_to_barriers(session->id, [this](const BarrierMessage& message) {
-             if (session_ != nullptr) session_->handle_barrier(message);
-           });
+               get_identity(), metrics_);
+           admin_client_.stay_connected();
            has_session_ = true;
          });
 }

@@ -25,8 +25,8 @@ class ClusterAccess {
   // The grants of `host_name` apply, unless it is empty. `handle_session_close` runs after the
   // session has been destroyed.
   ClusterAccess(Reactor& reactor, MapStore& store, const FrontEndOptions& options,
-                std::string host_name, Startup& startup, WriteOrder::Registry& write_orders,
-                RequestMetrics& metrics, std::function<void()> handle_session_close);
+                std::string host_name, Startup& startup, RequestMetrics& metrics,
+                std::function<void()> handle_session_close);
 
   // Opens a session if there is none, and repeats failed requests. Call it at the start, and then
   // once per FrontEndOptions::check_interval.
@@ -62,7 +62,6 @@ class ClusterAccess {
   const FrontEndOptions& options_;
   const std::string host_name_;
   Startup& startup_;
-  WriteOrder::Registry& write_orders_;
   RequestMetrics& metrics_;
   const bool is_startup_owner_;
   const std::function<void()> handle_session_close_;

@@ -41,8 +41,6 @@ struct FrontEndOptions {
   // While a request waits for memory, a connection is closed if its client has neither
   // finished sending a write nor read its replies for this long.
   Duration stall_timeout = std::chrono::seconds(30);
-  // Another agent's session is closed if it holds up a write and is silent for this long.
-  Duration agent_timeout = std::chrono::seconds(5);
   // The period of timeout checks, and of attempts to open a session.
   Duration check_interval = std::chrono::milliseconds(100);
   uint32_t max_connections = 1024;      // Per thread.

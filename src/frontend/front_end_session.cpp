@@ -14,22 +14,14 @@ ClientOptions make_client_options(const FrontEndOptions& options) {
 }  // namespace
 
 FrontEndSession::FrontEndSession(SessionContext session_context, Identity identity,
-                                 WriteOrder::Registry& write_orders, RequestMetrics& metrics)
+                                 RequestMetrics& metrics)
     : context(std::move(session_context)),
       client(context.reactor, context.store, std::move(identity), context.session.id,
              make_client_options(context.options)),
-      barrier_requester(context, write_orders),
-      barrier_responder_(context, write_orders),
       metrics_(metrics) {}
-
-void FrontEndSession::handle_barrier(const BarrierMessage& message) {
-  if (message.state == BarrierState::kRequested) return barrier_responder_.handle_request(message);
-  barrier_requester.handle_reply(message);
-}
 
 void FrontEndSession::handle_tick() {
   attachments.handle_tick();
-  barrier_requester.handle_tick();
   report_checksum_failures();
 }
 

@@ -44,8 +44,6 @@ class Ring {
   void dispatch_completions();
   // Whether a datagram receive of the last dispatch_completions found no free buffer.
   [[nodiscard]] bool has_unread_datagrams() const { return has_unread_datagrams_; }
-  // Returns the bytes that `target` has received in completions that are not dispatched yet.
-  size_t count_undispatched_bytes(const CompletionTarget& target);
   // Waits for the only operation of `target` and drops its completion. Others stay collected.
   void discard_completion(const CompletionTarget& target);
 

@@ -79,7 +79,7 @@ uint32_t translate_error(uint16_t command, int error) {
 // Returns the address of the `length` bytes that follow `header`.
 std::byte* append_header(ReplyOutput& output, const PackedValue auto& header, size_t length) {
   const ByteSpan bytes =
-      ByteSpan(get_value_bytes(header)).subspan(std::exchange(output.sent_magic_size, 0));
+      ByteSpan(get_value_bytes(header)).subspan(std::exchange(output.sent_prefix_size, 0));
   std::byte* destination = output.connection.append_output(bytes.size() + length);
   return store_bytes(destination, bytes);
 }
@@ -128,11 +128,18 @@ void send_block_status(ReplyOutput& output, const RequestHeader& header,
 
 }  // namespace
 
-bool send_magic_byte(ReplyOutput& output, const Export& target, size_t reserved_size) {
-  const Uint32 magic = target.has_structured_replies ? kChunkMagic : kSimpleReplyMagic;
-  if (output.sent_magic_size + reserved_size >= sizeof magic) return false;
-  *output.connection.append_output(1) = get_value_bytes(magic)[output.sent_magic_size++];
-  return true;
+bool send_prefix_byte(ReplyOutput& output, const Export& target) {
+  const Request* request = output.next_request;
+  const Uint64 cookie = request != nullptr ? request->header.cookie : Uint64(0);
+  const auto send_byte = [&](const PackedValue auto& reply) {
+    const size_t max_size = request != nullptr ? sizeof reply - 1 : sizeof reply.magic;
+    if (output.sent_prefix_size >= max_size) return false;
+    *output.connection.append_output(1) = get_value_bytes(reply)[output.sent_prefix_size++];
+    return true;
+  };
+  return target.has_structured_replies
+             ? send_byte(ChunkHeader{kChunkMagic, kChunkDone, kChunkNone, cookie, 0})
+             : send_byte(SimpleReply{kSimpleReplyMagic, 0, cookie});
 }
 
 Result<void> check_command(const RequestHeader& header, const Export& target) {
@@ -202,7 +209,7 @@ void send_result(ReplyOutput& output, const RequestHeader& header, const Export&
                  const BlockRequest& request) {
   if (header.command == kCommandBlockStatus) return send_block_status(output, header, request);
   if (header.command != kCommandRead) {
-    if (target.has_structured_replies && output.sent_magic_size != 0) {
+    if (target.has_structured_replies && output.sent_prefix_size != 0) {
       append_chunk(output, header, kChunkNone, 0);
     } else {
       append_simple_reply(output, header, 0, 0);

@@ -7,18 +7,20 @@
 #include "client/block_request.hpp"
 #include "io/reactor.hpp"
 #include "nbd/negotiation.hpp"
-#include "nbd/protocol.hpp"
+#include "nbd/request.hpp"
 
 namespace symblock::nbd {
 
 struct ReplyOutput {
   Connection& connection;
-  size_t sent_magic_size = 0;  // Of the next reply.
+  size_t sent_prefix_size = 0;  // The bytes of the next reply that were sent in advance.
+  // If set, the next reply must be the success of this write or trim.
+  const Request* next_request = nullptr;
 };
 
-// Sends another byte of the next reply's magic number in advance. Returns false instead if at most
-// `reserved_size` bytes are left.
-bool send_magic_byte(ReplyOutput& output, const Export& target, size_t reserved_size);
+// Sends another byte of the next reply in advance: of its magic number or, with next_request, any
+// but its last. Returns false instead if none is left.
+bool send_prefix_byte(ReplyOutput& output, const Export& target);
 
 // Fails with EINVAL for an unknown command or flag, or a length that no buffer is allocated for.
 // Fails with EOVERFLOW for an unfragmented read above kMaxPayloadSize, and with EACCES for a change

@@ -128,43 +128,25 @@ void NbdConnection::start_attachment() {
 
 bool NbdConnection::finish_negotiation(ByteSpan& input) {
   if (volume_->is_open_pending()) return false;
-  const Result<Attachment> attachment = volume_->finish_open();
-  if (!attachment) {
+  const Result<void> opening = volume_->finish_open();
+  if (!opening) {
     end_attachment();
-    is_closing_ = negotiation_.refuse_export(attachment.error()) == Negotiation::Step::kClose;
+    is_closing_ = negotiation_.refuse_export(opening.error()) == Negotiation::Step::kClose;
     return !is_closing_ && negotiate(input);
   }
-  start_transmission(*attachment, input.size());
+  start_transmission();
   return transmit(input);
 }
 
-void NbdConnection::start_transmission(const Attachment& attachment, size_t unconsumed_size) {
-  const Export& target = negotiation_.get_export();
-  FrontEndSession& session = *context_.cluster.get_session();
-  const auto order =
-      WriteOrder::create(context_.write_orders, context_.reactor, attachment, [this]() -> uint64_t {
-        if (!transmission_) return 0;
-        return transmission_->get_input_position() + backlog_.size() - backlog_position_ +
-               socket_->measure_undelivered_input();
-      });
-  // A write that precedes the end of the handshake may have waited through other connections'
-  // barriers, even before this connection was accepted.
-  if (is_rule_enabled("nbd.revoke_early_input")) {
-    order->revoke_input(unconsumed_size + socket_->measure_undelivered_input());
-  }
-  negotiation_.accept_export();
-  const auto close_connection = [this](bool is_revoked) {
-    if (is_revoked) {
-      context_.record_refusal(
-          fmt::format("another connection to {:?} may have overtaken a write that stalled, was "
-                      "abandoned, or was sent during the handshake",
-                      negotiation_.get_export().name));
-    }
-    close();
-  };
-  transmission_.emplace(*socket_, target, attachment, *volume_, session, context_.pool,
-                        context_.host_budget, order, close_connection);
-  if (!target.is_read_only) session.barrier_requester.start_barrier(attachment, order);
+void NbdConnection::start_transmission() {
+  transmission_.emplace(context_.reactor, *socket_, negotiation_, *volume_, context_.pool,
+                        context_.host_budget, [this](std::string_view reason) {
+                          if (!reason.empty()) {
+                            context_.record_refusal(fmt::format(
+                                "export {:?}: {}", negotiation_.get_export().name, reason));
+                          }
+                          close();
+                        });
 }
 
 void NbdConnection::end_attachment_if_closed() {
@@ -173,7 +155,6 @@ void NbdConnection::end_attachment_if_closed() {
 
 void NbdConnection::end_attachment() {
   is_attached_ = false;
-  context_.cluster.get_session()->barrier_requester.cancel_barrier(volume_->get_attachment_id());
   // Only NBD_CMD_DISC shows that a client that has used the volume will not reconnect.
   volume_->close(is_closing_ ? AttachedVolume::CloseReason::kDetached
                              : AttachedVolume::CloseReason::kInterrupted);

@@ -25,7 +25,6 @@ struct ThreadContext {
   Reactor& reactor;
   MapStore& store;
   const FrontEndOptions& options;
-  WriteOrder::Registry& write_orders;
   ClusterAccess& cluster;
   RequestPool& pool;
   MemoryBudget* host_budget;         // See RequestPool::Account.
@@ -62,7 +61,7 @@ class NbdConnection final : public WaitingHook, private StreamHandler {
   bool transmit(ByteSpan& input);
 
   void start_attachment();
-  void start_transmission(const Attachment& attachment, size_t unconsumed_size);
+  void start_transmission();
   void end_attachment_if_closed();
   void end_attachment();
 

@@ -22,7 +22,6 @@ struct NbdServer::SharedState {
   const FrontEndOptions options;
   std::string own_host_name;  // Empty if the server's credential reaches every volume.
   std::map<std::string, ClusterAccess::Startup> startups;  // By host.
-  WriteOrder::Registry write_orders;
 };
 
 namespace {
@@ -40,14 +39,14 @@ struct ClientGroup {
               std::function<void(std::string)> record_refusal)
       : budget(state.options.max_thread_bytes / kHostBudgetDivisor),
         cluster(reactor, state.store, state.options, host_name, state.startups.at(host_name),
-                state.write_orders, metrics,
+                metrics,
                 [this] {
                   connections.remove_if(std::mem_fn(&nbd::NbdConnection::is_bound_to_session));
                 }),
         context{reactor,
                 state.store,
                 state.options,
-                state.write_orders,
+
                 cluster,
                 pool,
                 host_name == state.own_host_name ? nullptr : &budget,

@@ -8,21 +8,21 @@
 
 namespace symblock::nbd {
 
-Transmission::Transmission(Connection& output, const Export& target, const Attachment& attachment,
-                           AttachedVolume& volume, FrontEndSession& session, RequestPool& pool,
-                           MemoryBudget* host_budget, std::shared_ptr<WriteOrder> order,
-                           std::function<void(bool is_revoked)> close_connection)
+Transmission::Transmission(Reactor& reactor, Connection& output, Negotiation& negotiation,
+                           AttachedVolume& volume, RequestPool& pool, MemoryBudget* host_budget,
+                           CloseCallback close_connection)
     : output_(ReplyOutput{output}),
-      export_(target),
+      export_(negotiation.get_export()),
       volume_(volume),
       pool_(pool),
-      account_{.volume_id = target.volume.id, .host_budget = host_budget},
-      order_(std::move(order)),
-      gate_(session.context.reactor, output, attachment, *order_, session.barrier_requester,
-            started_requests_, *this),
+      account_{.volume_id = export_.volume.id, .host_budget = host_budget},
       close_connection_(std::move(close_connection)),
-      reactor_(session.context.reactor) {
-  volume_.set_handler(*this);
+      reactor_(reactor) {
+  volume_.create_writer(*this);
+  prober_.emplace(reactor, volume_, *output_, export_, started_requests_, [this] {
+    close_connection_("a write was challenged more often than its reply has bytes for probes");
+  });
+  prober_->probe_with_handshake([&] { negotiation.accept_export(); });
 }
 
 Transmission::~Transmission() {
@@ -36,12 +36,12 @@ void Transmission::measure_output() {
 
 void Transmission::close_output() {
   if (!output_) return;
+  prober_.reset();
   output_.reset();
   if (request_ != nullptr) pool_.release_request(account_, *std::exchange(request_, nullptr));
   payload_length_ = 0;
-  gate_.close();
+  for (Request* request : std::exchange(deferred_requests_, {})) drop_request(*request);
   pool_.close_account(account_);
-  order_->handle_close();
 }
 
 Transmission::Step Transmission::consume_input(ByteSpan& input) {
@@ -57,29 +57,14 @@ Transmission::Step Transmission::consume_input(ByteSpan& input) {
       step = start_request();
     }
   }
-  order_->set_input_state(command_position_, get_input_state(step));
-  if (step == Step::kClose) gate_.handle_disconnect();
-  gate_.announce_writes();
+  if (step == Step::kClose) prober_->handle_disconnect_request();
   return step;
-}
-
-InputState Transmission::get_input_state(Step step) const {
-  if (step == Step::kNeedsInput) return InputState::kAwaitsClient;
-  if (step != Step::kBlocked) return InputState::kEnded;
-  if (is_write_held()) return InputState::kAwaitsBarrier;
-  const bool has_only_unread_replies = started_requests_.empty() && account_.output_bytes != 0;
-  return has_only_unread_replies ? InputState::kAwaitsClient : InputState::kAwaitsServer;
-}
-
-bool Transmission::is_write_held() const {
-  return order_->is_blocked() && is_mutation(header_.command);
 }
 
 Transmission::Step Transmission::consume_header(ByteSpan& input) {
   const size_t size = std::min(input.size(), sizeof header_ - header_size_);
   store_bytes(reinterpret_cast<std::byte*>(&header_) + header_size_, input.first(size));
   input = input.subspan(size);
-  input_position_ += size;
   header_size_ += size;
   if (header_size_ != sizeof header_) return Step::kNeedsInput;
   if (header_.magic != kRequestMagic) return Step::kAbort;
@@ -90,12 +75,11 @@ Transmission::Step Transmission::consume_header(ByteSpan& input) {
 
 // Refused commands are admitted too, which bounds the memory of their replies.
 Transmission::Step Transmission::admit_request() {
-  // A held write takes no memory, because the connections that it waits for may need it.
-  if (is_write_held()) return Step::kBlocked;
-  if (is_mutation(header_.command) && check_result_ && !volume_.prepare_write())
+  if (is_mutation(header_.command) && check_result_ && !volume_.prepare_write()) {
     return Step::kBlocked;
+  }
   const uint32_t size = check_result_ ? get_buffer_size(header_) : 0;
-  account_.is_limited = !gate_.is_awaiting_disconnect();
+  account_.is_limited = !prober_->is_awaiting_disconnect_request();
   request_ = acquire_request(size);
   if (request_ == nullptr) {
     record_probe("nbd.memory_limit_reached");
@@ -120,73 +104,61 @@ Transmission::Step Transmission::consume_payload(ByteSpan& input) {
   const size_t size = std::min<size_t>(input.size(), payload_length_);
   if (check_result_) store_bytes(get_missing_payload().data(), input.first(size));
   input = input.subspan(size);
-  input_position_ += size;
   payload_length_ -= size;
   return payload_length_ == 0 ? Step::kContinue : Step::kNeedsInput;
 }
 
 Transmission::Step Transmission::start_request() {
-  if (is_mutation(header_.command) && order_->is_revoked(command_position_)) {
-    revoke_connection();
-    return Step::kAbort;
-  }
   Request& request = *std::exchange(request_, nullptr);
   request.header = header_;
   request.start_time = reactor_.get_time();
-  request.is_overtaken = order_->is_overtaken(command_position_);
   header_size_ = 0;
-  command_position_ = input_position_;
   started_requests_.push_back(request);
-  if (is_mutation(header_.command)) request.write_epoch = order_->start_write();
-  if (!check_result_) {
-    finish_request(request, check_result_.error());
-  } else if (is_mutation(header_.command)) {
-    gate_.add_write(request);
-  } else {
-    submit_request(request);
-  }
+  prober_->handle_command();
+  const Result<void> submission = check_result_.and_then([&] {
+    translate_command(request.header, request);
+    return volume_.submit(request);
+  });
+  if (!submission) finish_request(request, submission.error());
   return output_ ? Step::kContinue : Step::kAbort;
 }
 
-void Transmission::submit_request(Request& request) {
-  translate_command(request.header, request);
-  if (const auto submission = volume_.submit(request); !submission) {
-    finish_request(request, submission.error());
-  }
-}
-
-bool Transmission::send_probe(size_t reserved_count) {
-  return output_ && send_magic_byte(*output_, export_, reserved_count);
-}
-
 void Transmission::handle_completion(BlockRequest& block_request, int error) {
-  auto& request = static_cast<Request&>(block_request);
-  finish_request(request, error == 0 ? Error{} : Error{error, describe_completion_error(error)});
+  finish_request(static_cast<Request&>(block_request),
+                 error == 0 ? Error{} : Error{error, describe_completion_error(error)});
 }
 
-bool Transmission::is_abandoned() {
-  return !gate_.is_disconnecting() &&
-         (!output_ || output_->connection.poll_peer_check() == PeerState::kClosed);
-}
+// A closed connection's writer has ended, and gets no challenges.
+void Transmission::handle_challenge() { prober_->handle_challenge(); }
 
-void Transmission::finish_request(Request& request, const Error& error) {
+void Transmission::finish_request(Request& request, Error error) {
   // The write may still take effect, so the client must not take it as failed and go on.
-  if (error.code == ESHUTDOWN) close_connection_(/*is_revoked=*/false);
-  if (output_) {
-    if (error.code == 0) {
-      send_result(*output_, request.header, export_, request);
-    } else {
-      send_failure(*output_, request.header, export_, error);
-    }
-    measure_output();
+  if (error.code == ESHUTDOWN) close_connection_({});
+  if (output_ && output_->next_request == &request && error.code != 0) {
+    close_connection_("a write failed after its reply had begun: " + error.message);
   }
+  if (!output_) return drop_request(request);
+  request.result = std::move(error);
+  if (output_->next_request != nullptr && output_->next_request != &request) {
+    return deferred_requests_.push_back(&request);
+  }
+  output_->next_request = nullptr;
+  send_reply(request);
+  for (Request* deferred_request : deferred_requests_) send_reply(*deferred_request);
+  deferred_requests_.clear();
+}
+
+void Transmission::send_reply(Request& request) {
+  if (request.result.code == 0) {
+    send_result(*output_, request.header, export_, request);
+  } else {
+    send_failure(*output_, request.header, export_, request.result);
+  }
+  measure_output();
   drop_request(request);
 }
 
 void Transmission::drop_request(Request& request) {
-  if (is_mutation(request.header.command)) order_->finish_write(request.write_epoch);
-  request.is_active_write = false;
-  request.held_barriers.clear();
   started_requests_.erase(RequestList::s_iterator_to(request));
   pool_.release_request(account_, request);
 }

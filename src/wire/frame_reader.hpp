@@ -40,7 +40,7 @@ class FrameReader {
   static bool is_host_control_frame(const FrameHeader& header) {
     return header.body_size <= kMaxHostControlBodySize &&
            (header.type == MessageType::kAdminRequest || header.type == MessageType::kMapRequest ||
-            header.type == MessageType::kMapNotice || header.type == MessageType::kWriteBarrier ||
+            header.type == MessageType::kMapNotice ||
             header.type == MessageType::kWriteConfirmation ||
             header.type == MessageType::kDatagramOffer ||
             header.type == MessageType::kDatagramReport ||

@@ -88,7 +88,6 @@ enum class MessageType : uint16_t {
   kDatabaseReadRequest = 109,
   kDestageRequest = 110,
   kDestageReply = 111,
-  kWriteBarrier = 112,  // admin/barrier_message.hpp
   kWrittenVolumes = 120,
 };
 

@@ -1,7 +1,6 @@
-"""The cost of the first writes after an agent's restart (journal/fence-per-volume.md)."""
+"""The cost of the first writes after an agent's restart."""
 
 import nbd
-import pytest
 
 from host_agent import run_agent
 from volume_data import BLOCK_SIZE, MIB
@@ -16,8 +15,6 @@ def connect_and_write(uri):
     return handle
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="each volume's fence is a session change, and those have a rate limit")
 def test_a_restarted_agent_needs_no_session_change_per_volume(cluster):
     names = [f"disk-{index}" for index in range(VOLUME_COUNT)]
     cluster.run_command("volume", "create", *names, "--size", MIB)
@@ -29,5 +26,4 @@ def test_a_restarted_agent_needs_no_session_change_per_volume(cluster):
             handles += [connect_and_write(get_uri(name)) for name in names]
             version_counts.append(cluster.get_status()["map_version"] - first_version)
     # A reconnection takes one version for its attachment, and a fence a second.
-    if version_counts[1] >= 1.5 * VOLUME_COUNT:
-        pytest.fail(f"the restart took {version_counts[1]} map versions")
+    assert version_counts[1] < 1.5 * VOLUME_COUNT

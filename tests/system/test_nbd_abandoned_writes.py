@@ -6,8 +6,6 @@ import socket
 import struct
 from urllib.parse import urlsplit
 
-import pytest
-
 from harness import wait_until
 from harness.disk import Disk
 from host_agent import run_agent
@@ -24,10 +22,11 @@ def encode_old_write(length=BLOCK_SIZE):
     return struct.pack(">IHHQQI", 0x25609513, 0, 1, 1, 0, length) + b"a" * length
 
 
-def connect_socket(cluster):
+def connect_socket(cluster, export_name="disk"):
     address = urlsplit(cluster.get_node("controller-1").nbd_uri)
     client = socket.create_connection((address.hostname, address.port), timeout=60)
-    client.sendall(struct.pack(">I8sII4s", 3, b"IHAVEOPT", 1, 4, b"disk"))
+    client.sendall(struct.pack(">I8sII", 3, b"IHAVEOPT", 1, len(export_name))
+                   + export_name.encode())
     with client.makefile("rb") as replies:
         assert len(replies.read(18 + 10)) == 18 + 10  # The greeting and the export.
     return client
@@ -76,23 +75,18 @@ def test_overlapping_write_of_an_unreachable_client_is_dropped(cluster):
             assert disk.read(BLOCK_SIZE) == NEW_BLOCK
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="a delayed write of a socket that stays open is identical to a new write "
-                          "of a client with several connections")
 def test_write_that_a_proxy_delays_replaces_no_later_write(cluster):
     cluster.create_volume("disk", MIB)
+    pinned_name = cluster.run_query("volume", "attach", "disk")["export_name"]
     old_client, proxy_input = socket.socketpair()
-    with connect_socket(cluster) as proxy_output, proxy_input:
+    with connect_socket(cluster, pinned_name) as proxy_output, proxy_input:
         with old_client:
             old_client.sendall(encode_old_write())
-        disk = open_disk(cluster, "disk", "controller-2")
+        disk = open_disk(cluster, pinned_name, "controller-2")
         disk.write(NEW_BLOCK)
         proxy_output.sendall(proxy_input.recv(len(encode_old_write()), socket.MSG_WAITALL))
         receive_reply(proxy_output)
-    block = disk.read(BLOCK_SIZE)
-    if block == encode_old_write()[-BLOCK_SIZE:]:
-        pytest.fail("the delayed write has replaced the later one")
-    assert block == NEW_BLOCK
+    assert disk.read(BLOCK_SIZE) == NEW_BLOCK
 
 
 def test_open_connections_overwrite_each_other(cluster):

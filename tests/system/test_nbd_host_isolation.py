@@ -93,17 +93,11 @@ def test_fence_of_an_unrelated_host_returns_while_slices_are_offline(partly_offl
         pytest.fail(result.stderr)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="any slice may hold a write of an earlier agent")
 def test_agent_that_starts_while_other_slices_are_offline_serves_writes(partly_offline_cluster):
     cluster, config_path, _ = partly_offline_cluster
     with run_agent(config_path) as get_uri:
         disk = Disk(get_uri("disk"))
-        cookie = disk.submit_write(BLOCK, 0)
-        if not disk.poll_request(cookie, 5):
-            cluster.start()
-            disk.wait_for_request(cookie)
-            pytest.fail("the write waited for the offline slices")
+        assert disk.poll_request(disk.submit_write(BLOCK, 0), 5)
 
 
 def test_deletion_that_times_out_leaves_no_seal(partly_offline_cluster):

@@ -4,7 +4,6 @@ import collections
 import os
 
 import nbd
-import pytest
 
 from harness.disk import Disk
 from host_agent import run_agent
@@ -58,8 +57,6 @@ def test_waiting_requests_delay_no_other_volume_of_the_agent(start_cluster):
     assert_contents(cluster, "other", data)
 
 
-@pytest.mark.xfail(reason="a new connection's writes wait for those of older connections",
-                   strict=True, raises=pytest.fail.Exception)
 def test_waiting_fua_write_delays_no_plain_write_of_a_new_connection(start_cluster):
     cluster = start_cluster(pool_nodes=2, destage_age=LONG_DESTAGE_AGE)
     cluster.run_command("balancer", "pause")
@@ -72,10 +69,5 @@ def test_waiting_fua_write_delays_no_plain_write_of_a_new_connection(start_clust
     old_disk.write(bytes(BLOCK_SIZE), BLOCK_SIZE)
     new_disk = Disk(cluster.get_volume_uri("disk"))
     cookie = new_disk.submit_write(bytes(BLOCK_SIZE), 2 * BLOCK_SIZE)
-    is_complete = new_disk.poll_request(cookie, 3)
+    assert new_disk.poll_request(cookie, 3)
     assert not old_disk.poll_request(fua_cookie, 0.1)
-    if not is_complete:
-        cluster.start_node("pool-1")
-        old_disk.wait_for_request(fua_cookie)
-        new_disk.wait_for_request(cookie)
-        pytest.fail("the plain write of the new connection waited for pool-1")

@@ -23,6 +23,13 @@ def open_disk(cluster, volume_name, node_name="agent"):
     return Disk(cluster.get_volume_uri(volume_name, node_name))
 
 
+def detach_after_last_request(cluster, volume_name):
+    """Waits until a closed connection's requests have finished, which ends its attachment."""
+    wait_until(lambda: cluster.run_command("volume", "detach", volume_name,
+                                           expected_status=None).returncode == 0,
+               f"the end of a connection to {volume_name}")
+
+
 def overwrite_volume(cluster, volume_name, node_name="agent"):
     """Fills the volume with new random data, and returns that data."""
     disk = open_disk(cluster, volume_name, node_name)

@@ -1,2 +1,2 @@
-add_symblock_test(simulation symblock_simulated_cluster)
+add_symblock_test(simulation symblock_simulated_cluster symblock_nbd)
 target_sources(simulation_test PRIVATE scenario.cpp)

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <random>
 
-#include "admin/barrier_message.hpp"
 #include "base/checksum.hpp"
 #include "base/serialization.hpp"
 #include "control/node_messages.hpp"
@@ -62,11 +61,11 @@ class Cluster::Shard final : private MessageHandler {
       send_admin_replies();
       return true;
     }
-    if (message.type == MessageType::kWriteBarrier) {
-      relay_barrier(channel, decode_value<BarrierMessage>(message.body, "barrier").value());
+    ByteSpan body = message.body;
+    if (message.type == MessageType::kWriteConfirmation) {
+      handle_confirmation(channel, consume_value<WriteConfirmation>(body).value());
       return true;
     }
-    ByteSpan body = message.body;
     const IoRequest header = consume_value<IoRequest>(body).value();
     if (header.operation == IoOperation::kPing) {
       channel.send(MessageType::kIoReply, IoReply{.tag = header.tag});
@@ -74,8 +73,7 @@ class Cluster::Shard final : private MessageHandler {
     }
     ReceivedRequest& request = cluster_.requests.emplace_back(node_id_, channel.get_id(), header,
                                                               ByteVector(body.begin(), body.end()));
-    const auto status = cluster_.choose_status ? cluster_.choose_status(request) : IoStatus::kOk;
-    if (status) cluster_.answer(request, *status);
+    choose_answer(request);
     // After the final reply, as if that had overtaken it.
     if ((header.flags & kIoNeedsCredit) != 0) {
       channel.send(MessageType::kIoReply, IoReply{header.tag, IoStatus::kPending, cluster_.credit});
@@ -83,13 +81,22 @@ class Cluster::Shard final : private MessageHandler {
     return true;
   }
 
-  void relay_barrier(const Channel& source, const BarrierMessage& barrier) {
-    cluster_.barrier_routes_[barrier.source] = {this, source.get_id()};
-    if (!cluster_.is_relaying) return;
-    for (const SessionId destination : barrier.destinations) {
-      const auto [shard, channel_id] = cluster_.barrier_routes_[destination];
-      Channel* channel = shard != nullptr ? shard->find_channel(channel_id) : nullptr;
-      if (channel != nullptr) send_encoded(*channel, MessageType::kWriteBarrier, barrier);
+  void choose_answer(ReceivedRequest& request) {
+    const auto status = cluster_.choose_status ? cluster_.choose_status(request) : IoStatus::kOk;
+    if (status) cluster_.answer(request, *status);
+  }
+
+  void handle_confirmation(const Channel& channel, const WriteConfirmation& confirmation) {
+    for (ReceivedRequest& request : cluster_.requests) {
+      if (request.node != node_id_ || request.channel_id != channel.get_id() ||
+          request.header.tag != confirmation.challenge.tag || !request.is_challenged) {
+        continue;
+      }
+      request.is_challenged = false;
+      if (confirmation.is_writer_running == 0)
+        return cluster_.answer(request, IoStatus::kUnconfirmed);
+      ++request.confirmation_count;
+      return choose_answer(request);
     }
   }
 
@@ -222,14 +229,26 @@ void Cluster::answer(ReceivedRequest& request, IoStatus status) {
   request.is_answered = true;
   const ByteVector payload = status == IoStatus::kOk ? execute(request) : ByteVector();
   if (Channel* channel = controllers_[request.node - 1]->shard.find_channel(request.channel_id)) {
-    channel->send(MessageType::kIoReply, IoReply{request.header.tag, status, credit}, payload);
+    channel->send(MessageType::kIoReply,
+                  IoReply{.tag = request.header.tag,
+                          .status = status,
+                          .credit = credit,
+                          .shard_time = shard_time},
+                  payload);
+  }
+}
+
+void Cluster::challenge(ReceivedRequest& request) {
+  request.is_challenged = true;
+  if (Channel* channel = controllers_[request.node - 1]->shard.find_channel(request.channel_id)) {
+    channel->send(MessageType::kWriteChallenge, WriteChallenge{.tag = request.header.tag});
   }
 }
 
 void Cluster::answer_all() {
   choose_status = nullptr;
   for (ReceivedRequest& request : requests) {
-    if (!request.is_answered) answer(request);
+    if (!request.is_answered && !request.is_challenged) answer(request);
   }
 }
 

@@ -25,6 +25,8 @@ struct ReceivedRequest {
   IoRequest header;
   ByteVector payload;
   bool is_answered = false;
+  bool is_challenged = false;  // And not yet confirmed.
+  uint32_t confirmation_count = 0;
 };
 
 class Cluster {
@@ -45,7 +47,9 @@ class Cluster {
 
   // Executes the request unless `status` is an error, and replies if its connection is still open.
   void answer(ReceivedRequest& request, IoStatus status = IoStatus::kOk);
-  // Answers everything that is unanswered, and stops holding requests.
+  // The request is refused if its writer has ended, and otherwise passed to choose_status again.
+  void challenge(ReceivedRequest& request);
+  // Answers everything that is neither answered nor challenged, and stops holding requests.
   void answer_all();
   void close_connections(NodeId node);
   simulation::Process& get_process(NodeId node);
@@ -56,12 +60,12 @@ class Cluster {
 
   std::deque<ReceivedRequest> requests;  // Without pings.
   // Returns the status to answer with at once, or nothing to hold the request. Empty means kOk.
-  std::function<std::optional<IoStatus>(const ReceivedRequest&)> choose_status;
+  std::function<std::optional<IoStatus>(ReceivedRequest&)> choose_status;
   uint32_t corrupt_read_count = 0;   // The number of next read replies that get a flipped bit.
   uint32_t marked_read_count = 0;    // Likewise, whose first block is marked as damaged.
   uint32_t credit = kMaxFlowCredit;  // In every reply.
+  ShardTime shard_time = 0;          // In every final reply.
   bool is_announcing = true;
-  bool is_relaying = true;  // Barrier messages.
   bool is_admin_available = true;
   std::set<AdminOperation> ignored_operations;
 
@@ -77,7 +81,6 @@ class Cluster {
   std::vector<std::unique_ptr<Controller>> controllers_;
   std::map<BlockAddress, ByteVector> blocks_;
   std::set<std::pair<SessionId, uint64_t>> applied_requests_;
-  std::map<SessionId, std::pair<Shard*, ChannelId>> barrier_routes_;
 };
 
 inline std::optional<IoStatus> hold_request(const ReceivedRequest& /*request*/) {

@@ -55,22 +55,6 @@ class HostFloodTest : public testing::Test, public ControlCluster, private Messa
   std::unique_ptr<Messenger> messenger_;
 };
 
-TEST_F(HostFloodTest, BarriersForAnUnreadConnectionAreNotQueued) {
-  send_messages(MessageType::kWriteBarrier, BarrierMessage{.source = session_id}, 1);
-  world.run_for(100ms);
-  for (const simulation::StreamInfo& stream : network.list_streams()) {
-    if (*stream.destination_host == "host") network.set_held(stream.id, true);
-  }
-  send_messages(MessageType::kWriteBarrier,
-                BarrierMessage{.source = session_id, .destinations = {session_id, session_id}},
-                50000);
-  world.run_for(3s);
-  network.heal();
-  world.run_for(3s);
-  EXPECT_GT(received_count, 0);
-  EXPECT_LT(received_bytes, 2 * network.get_options().socket_buffer_size);
-}
-
 TEST_F(HostFloodTest, ConnectionsShareOneInputRate) {
   constexpr size_t kConnectionCount = 8;
   constexpr size_t kRequestCount = 1000;

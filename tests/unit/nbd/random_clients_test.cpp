@@ -24,15 +24,20 @@ class RandomClientsTest : public NbdFixture, public testing::WithParamInterface<
 
   void answer_random_requests() {
     for (fake::ReceivedRequest& request : cluster.requests) {
-      if (request.is_answered || draw_below(4) != 0) continue;
-      cluster.answer(request, draw_below(8) == 0 ? IoStatus::kRetry : IoStatus::kOk);
+      if (request.is_answered || request.is_challenged || draw_below(4) != 0) continue;
+      const uint32_t choice = draw_below(8);
+      if (choice == 1 && symblock::is_mutation(request.header.operation)) {
+        cluster.challenge(request);
+      } else {
+        cluster.answer(request, choice == 0 ? IoStatus::kRetry : IoStatus::kOk);
+      }
     }
   }
 
   std::minstd_rand generator{GetParam()};
 };
 
-TEST_P(RandomClientsTest, ServerReleasesAllMemoryAndAllBarriers) {
+TEST_P(RandomClientsTest, ServerReleasesAllMemory) {
   options.max_connection_bytes = 384 << 10;
   options.max_thread_bytes = 512 << 10;
   options.stall_timeout = 1h;

@@ -1,6 +1,3 @@
-#include <gtest/gtest-spi.h>
-
-#include "base/test_hooks.hpp"
 #include "nbd/negotiation.hpp"
 #include "unit/nbd/nbd_fixture.hpp"
 
@@ -13,8 +10,6 @@ using testing::Pair;
 
 class TransmissionTest : public NbdFixture {
  protected:
-  void TearDown() override { test_hooks.disabled_rule = {}; }
-
   std::string read_volume(uint64_t offset, size_t length) const {
     return convert_to_text(cluster.read_bytes(volume_id, offset, length));
   }
@@ -25,47 +20,6 @@ class TransmissionTest : public NbdFixture {
     client.send_command(kCommandWrite, 0, 512, std::string(512, 'a'));
     ASSERT_TRUE(world.run_until([&] { return !cluster.requests.empty(); }));
     cluster.choose_status = nullptr;
-  }
-
-  // Writes 'b' over the held write, releases that one later, and returns the block's first byte.
-  char overwrite_held_write(RawClient& client) {
-    client.send_command(kCommandWrite, 0, 512, std::string(512, 'b'));
-    world.run_for(1s);
-    cluster.answer_all();
-    EXPECT_EQ(client.receive_simple_error(), 0U);
-    return read_volume(0, 512)[0];
-  }
-
-  char overwrite_after_close() {
-    RawClient& first = open_export(1);
-    RawClient& second = open_export(2);
-    world.run_for(100ms);
-    start_held_write(first);
-    first.close();
-    world.run_for(1ms);
-    return overwrite_held_write(second);
-  }
-
-  char overwrite_on_new_connection() {
-    start_held_write(open_export(1));
-    return overwrite_held_write(open_export(2));
-  }
-
-  // Leaves a write of 'a' unread behind a read that has the connection's memory.
-  void queue_write_behind_held_read(RawClient& client) {
-    cluster.choose_status = fake::hold_request;
-    client.send_command(kCommandRead, 0, kBlockSize);
-    client.send_command(kCommandWrite, 0, 512, std::string(512, 'a'));
-    world.run_for(100ms);
-    cluster.choose_status = nullptr;
-  }
-
-  char overwrite_queued_write_on_new_connection() {
-    options.max_connection_bytes = kBlockSize;
-    queue_write_behind_held_read(open_export(1));
-    overwrite_held_write(open_export(2));
-    world.run_for(1s);
-    return read_volume(0, 512)[0];
   }
 };
 
@@ -280,40 +234,6 @@ TEST_F(TransmissionTest, WaitingWritesLeaveMemoryForOtherVolumes) {
   EXPECT_EQ(other.receive_simple_error(), 0U);
 }
 
-TEST_F(TransmissionTest, WriteOfAClosedConnectionPrecedesLaterWrites) {
-  EXPECT_EQ(overwrite_after_close(), 'b');
-}
-
-TEST_F(TransmissionTest, WriteOfAClosedConnectionWinsWithoutTheRule) {
-  test_hooks.disabled_rule = "nbd.order_closed_connection";
-  EXPECT_EQ(overwrite_after_close(), 'a');
-}
-
-TEST_F(TransmissionTest, WriteOfAnOlderConnectionPrecedesANewConnectionsWrites) {
-  EXPECT_EQ(overwrite_on_new_connection(), 'b');
-}
-
-TEST_F(TransmissionTest, WriteOfAnOlderConnectionWinsWithoutTheRule) {
-  test_hooks.disabled_rule = "nbd.order_new_connection";
-  EXPECT_EQ(overwrite_queued_write_on_new_connection(), 'a');
-}
-
-TEST_F(TransmissionTest, WriteQueuedBehindAStalledReadPrecedesANewConnectionsWrites) {
-  EXPECT_EQ(overwrite_queued_write_on_new_connection(), 'b');
-}
-
-TEST_F(TransmissionTest, QueuedWriteOfAClosedConnectionDoesNotReplaceALaterWrite) {
-  options.max_connection_bytes = kBlockSize;
-  RawClient& first = open_export(1);
-  RawClient& second = open_export(2);
-  world.run_for(100ms);
-  queue_write_behind_held_read(first);
-  first.close();
-  overwrite_held_write(second);
-  world.run_for(1s);
-  EXPECT_EQ(read_volume(0, 512)[0], 'b');
-}
-
 TEST_F(TransmissionTest, OpenConnectionsOverwriteEachOtherAndPassWritesOfOtherRanges) {
   RawClient& first = open_export(2);
   RawClient& second = open_structured_export();
@@ -323,6 +243,11 @@ TEST_F(TransmissionTest, OpenConnectionsOverwriteEachOtherAndPassWritesOfOtherRa
   EXPECT_EQ(second.receive_simple_error(), 0U);
   cluster.answer_all();
   EXPECT_EQ(first.receive_simple_error(), 0U);
+  cluster.choose_status = [&](fake::ReceivedRequest& request) -> std::optional<IoStatus> {
+    if (request.confirmation_count != 0) return IoStatus::kOk;
+    cluster.challenge(request);
+    return std::nullopt;
+  };
   second.send_command(kCommandWrite, 0, 512, std::string(512, 'c'));
   EXPECT_THAT(second.receive_chunk(), Pair(0, ""));
   first.send_command(kCommandWrite, 512, 512, std::string(512, 'd'));
@@ -330,18 +255,17 @@ TEST_F(TransmissionTest, OpenConnectionsOverwriteEachOtherAndPassWritesOfOtherRa
   EXPECT_EQ(read_volume(0, 1024), std::string(512, 'c') + std::string(512, 'd'));
 }
 
-TEST_F(TransmissionTest, StallsOfSeveralClientsDoNotAddUp) {
+TEST_F(TransmissionTest, StalledClientsDelayNoOtherConnection) {
   for (int index = 0; index < 4; ++index) open_export().send_command(kCommandWrite, 512, 512, "a");
   RawClient& client = open_export(2);
   client.send_command(kCommandWrite, 0, 512, std::string(512, 'b'));
-  world.run_for(3500ms);
+  world.run_for(10ms);
   EXPECT_EQ(client.get_received_size(), sizeof(SimpleReply));
   // A stalled write that overlaps no later one still completes.
   clients.front().send(std::string(511, 'a'));
   EXPECT_EQ(clients.front().receive_simple_error(), 0U);
 }
 
-// Expected to fail: a client that keeps sending gets its 3 s after those of the older ones.
 TEST_F(TransmissionTest, WaitsForSeveralSlowClientsDoNotAddUp) {
   std::vector<RawClient*> slow_clients;
   for (uint64_t index = 1; index <= 3; ++index) {
@@ -354,8 +278,7 @@ TEST_F(TransmissionTest, WaitsForSeveralSlowClientsDoNotAddUp) {
     for (RawClient* slow_client : slow_clients) slow_client->send("a");
     world.run_for(50ms);
   }
-  const size_t reply_size = client.get_received_size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply_size, sizeof(SimpleReply)), "reply_size");
+  EXPECT_EQ(client.get_received_size(), sizeof(SimpleReply));
 }
 
 TEST_F(TransmissionTest, EvictionDropsConnectionsAndReadmissionOpensNewSessions) {

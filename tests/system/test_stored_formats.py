@@ -13,7 +13,7 @@ from harness import find_binary
 from volume_data import (BLOCK_SIZE, MIB, assert_contents, assert_read_fails, overwrite_volume,
                          run_tool)
 
-CACHE_FORMAT_VERSION = 3
+CACHE_FORMAT_VERSION = 4
 UNKNOWN_VERSION = 99
 
 

@@ -20,13 +20,13 @@ class NodeRemovalTest : public testing::Test, public MapBuilder {
 TEST_F(NodeRemovalTest, PoolNodeStaysUntilItsReplicasAreRebuilt) {
   evict("p1");
   evict("p2");
-  EXPECT_EQ(try_removal("p2"), EBUSY);
-  ASSERT_EQ(try_removal("p1"), EBUSY);
+  EXPECT_EQ(try_removal("p2"), ENOTEMPTY);
+  ASSERT_EQ(try_removal("p1"), ENOTEMPTY);
   ASSERT_NE(get_map().find_node("p2"), nullptr);
   restart("p2");
-  EXPECT_EQ(try_removal("p1"), EBUSY);
+  EXPECT_EQ(try_removal("p1"), ENOTEMPTY);
   finish_shard_work();
-  EXPECT_EQ(try_removal("p1"), EBUSY);
+  EXPECT_EQ(try_removal("p1"), ENOTEMPTY);
   converge();
   EXPECT_EQ(try_removal("p1"), 0);
 }
@@ -35,7 +35,7 @@ TEST_F(NodeRemovalTest, ControllerStaysWhileTheOtherHolderIsDown) {
   evict("c1");
   evict("c2");
   converge();
-  EXPECT_EQ(try_removal("c1"), EBUSY);
+  EXPECT_EQ(try_removal("c1"), ENOTEMPTY);
   EXPECT_EQ(try_removal("c2"), ENOTEMPTY);
   EXPECT_EQ(try_removal("c1", true), 0);
 }

@@ -47,7 +47,7 @@ groups:
         annotations:
           summary: "Every write waits for the pool until 'symblock cluster resume'."
       - alert: SymblockUnrepairableBlocks
-        expr: increase(symblock_pool_unrepairable_blocks_total[1h]) > 0
+        expr: increase(symblock_pool_unrepairable_blocks_total[1h]) > 0 or symblock_pool_damaged_shards > 0
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.node }} has damaged blocks without an intact replica."

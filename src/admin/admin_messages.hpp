@@ -180,6 +180,7 @@ struct NodeMetrics {
   std::vector<NodeId> slow_nodes;            // Only from the planner. They need not be draining.
   int64_t pause_timeout_nanoseconds = 0;     // See ControlContext::pause_timeout.
   std::vector<RevokedWrite> revoked_writes;  // Only for MetricsRequest::needs_revoked_writes.
+  std::optional<bool> has_ecc_memory;        // Unset if the machine cannot tell.
 };
 
 // The body of kAdminReply.

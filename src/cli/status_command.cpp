@@ -41,6 +41,7 @@ void print_node_table(Json::array_t rows, NodeRole role, std::string_view noun,
 void print_status(const Json& status, const RiskList& risks) {
   fmt::print("Health: {}\n", status["health"].get<std::string>());
   for (const Json& risk : status["risks"]) fmt::print("  {}\n", risk.get<std::string>());
+  for (const Json& text : status["warnings"]) fmt::print("Warning: {}\n", text.get<std::string>());
   const auto volume_count = status["volume_count"].get<size_t>();
   fmt::print("Data:   {} volume{}, {} provisioned, {} dirty, {} with a single copy\n", volume_count,
              volume_count == 1 ? "" : "s", format_size(status["provisioned_bytes"]),

@@ -127,7 +127,11 @@ void add_reported_risks(const Node& node, const NodeMetrics& metrics, RiskList& 
     risks.add_node_risk(Health::kOk, node.name, "Drained because the file system is full",
                         "Free space in the file system of data_dir.");
   }
-  if (total.pool_unrepairable_block_count + total.pool_disk_error_count != 0) {
+  if (total.pool_damaged_shard_count != 0) {
+    risks.add_node_risk(Health::kDegraded, node.name, "Reads of unrepairable blocks fail",
+                        "Their logs name the blocks. Overwrite or trim those, or restore the "
+                        "volumes from a backup.");
+  } else if (total.pool_unrepairable_block_count + total.pool_disk_error_count != 0) {
     risks.add_node_risk(Health::kOk, node.name, "Disk errors or unrepairable blocks",
                         "See their logs.");
   }
@@ -246,6 +250,18 @@ RiskList find_risks(const ClusterStatus& status) {
   }
   for (std::string& text : list_balance_risks(status)) risks.add_risk(Health::kOk, std::move(text));
   return risks;
+}
+
+RiskList find_warnings(const ClusterStatus& status) {
+  RiskList warnings;
+  for (const NodeMetrics& metrics : status.metrics) {
+    if (metrics.has_ecc_memory.value_or(true)) continue;
+    warnings.add_node_risk(
+        Health::kOk, status.map->find_node(metrics.node)->name,
+        "The kernel reports no ECC memory, so a flipped bit can cause a wrong answer",
+        "Use ECC memory, and load its EDAC driver.");
+  }
+  return warnings;
 }
 
 }  // namespace symblock

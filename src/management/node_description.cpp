@@ -42,6 +42,8 @@ Json describe_node(const ClusterStatus& status, const Node& node, const CopyCoun
       {"drain_reason", node.is_draining ? Json(get_drain_reason_name(node.drain_reason)) : Json()},
       {"endpoint", format_endpoint_text(node.control_endpoint)},
       {"failure_domain", node.failure_domain},
+      {"has_ecc_memory",
+       metrics != nullptr && metrics->has_ecc_memory ? Json(*metrics->has_ecc_memory) : Json()},
       {"shards", node.shard_count},
       {"capacity_bytes", total.capacity_bytes},
       {"used_bytes", total.used_bytes},

@@ -34,6 +34,7 @@ Json describe_status(const ClusterStatus& status, bool is_abbreviated) {
             {"pool_offline", summary.pool_offline_count},
             {"lost", summary.lost_count}}},
           {"risks", find_risks(status).format_entries(is_abbreviated)},
+          {"warnings", find_warnings(status).format_entries(is_abbreviated)},
           {"etcd_members", describe_etcd_members(status)},
           {"controllers", describe_nodes(status, NodeRole::kController)},
           {"pool_nodes", describe_nodes(status, NodeRole::kPool)}};

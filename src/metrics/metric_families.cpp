@@ -82,6 +82,8 @@ constexpr std::array kPoolMetrics = std::to_array<SampledMetric>({
     {"pool_used_bytes", &ShardSample::used_bytes, "Stored data."},
     {"pool_capacity_bytes", &ShardSample::capacity_bytes, "Space for data."},
     {"pool_full_shards", &ShardSample::pool_full_shard_count, "Shards that refuse new blocks."},
+    {"pool_damaged_shards", &ShardSample::pool_damaged_shard_count,
+     "Shards with a block that no replica has intact."},
 });
 
 // Adds the name prefix, and the labels `cluster` and `node`. The serializer escapes label values.

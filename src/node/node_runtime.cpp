@@ -155,6 +155,7 @@ void NodeRuntime::create_control_loop() {
 }
 
 void NodeRuntime::add_process_metrics(NodeMetrics& metrics) {
+  metrics.has_ecc_memory = has_ecc_memory_;
   metrics.etcd_members = database_->list_members();
   // The cache is on tmpfs or hugetlbfs, so this waits for no disk.
   std::error_code error;

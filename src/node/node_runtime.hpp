@@ -8,6 +8,7 @@
 #include "config/cluster_config.hpp"
 #include "control/control_loop.hpp"
 #include "metrics/metrics_server.hpp"
+#include "node/ecc_memory.hpp"
 #include "node/stored_map.hpp"
 #include "node/thread_group.hpp"
 #include "wire/messenger.hpp"
@@ -67,6 +68,7 @@ class NodeRuntime {
   std::vector<const RequestMetrics*> nbd_metrics_;
   std::filesystem::path cache_path_;
   bool is_cache_file_deleted_ = false;
+  std::optional<bool> has_ecc_memory_ = detect_ecc_memory();
   FileDescriptor directory_lock_;
   MapStore store_;
   MapWriter map_writer_;

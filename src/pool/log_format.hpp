@@ -29,10 +29,13 @@ struct LogPosition {
 
 inline constexpr size_t kReplayHintCount = 160;
 
+// The rest of the scrub includes a block that no replica had intact.
+inline constexpr uint32_t kScrubFindsDamage = 2;
+
 // All zeros in a file that has never been scrubbed.
 struct ScrubState {
   uint64_t age_nanoseconds = 0;  // The shard's running time since the last scrub started.
-  uint32_t is_running = 0;
+  uint32_t is_running = 0;       // kScrubFindsDamage, or another value except 0 if it runs.
   // The next extent of the running scrub.
   uint32_t base_index = 0;
   BlockAddress address;

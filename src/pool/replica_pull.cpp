@@ -386,6 +386,11 @@ class ReplicaPull {
       const bool is_stored = error == ENOSPC && is_already_stored(changes, is_final);
       status = is_stored ? PoolStatus::kOk : get_commit_status(error);
     }
+    // The source, which knows of the damage, may be about to drop its replica.
+    for (size_t index = 0; status == PoolStatus::kOk && index < data.size(); ++index) {
+      if (!data[index].is_intact())
+        context_.unrepairable_extents.insert(get_extent_id(changes.blocks[index]));
+    }
     co_return is_current() ? status : PoolStatus::kStale;
   }
 

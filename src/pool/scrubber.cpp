@@ -7,6 +7,7 @@ namespace symblock::pool {
 namespace {
 
 constexpr int kMaxAttemptCount = 5;
+constexpr Duration kRecheckInterval = std::chrono::seconds(1);
 
 // Makes repair_suspect_extents verify the extent again.
 void report_suspect_extent(PoolStore& store, const ExtentId& id) {
@@ -21,6 +22,12 @@ Scrubber::Scrubber(ShardContext& context, PeerLinks& peers)
       limiter_(context.scheduler, context.options.scrub_bytes_per_second),
       tick_time_(context.scheduler.get_time()) {}
 
+void Scrubber::load_state() {
+  state_ = context_.store.get_log().get_scrub_state();
+  has_inherited_damage_ = state_.is_running == kScrubFindsDamage;
+  store_state();
+}
+
 void Scrubber::handle_tick() {
   const Timestamp now = context_.scheduler.get_time();
   const uint64_t interval_nanoseconds = context_.options.scrub_interval.count();
@@ -34,6 +41,9 @@ void Scrubber::handle_tick() {
   if (now >= next_repair_time_ && is_rule_enabled("pool.repair_suspects")) {
     context_.scheduler.add_task(repair_suspect_extents());
   }
+  if (now >= next_recheck_time_ && !context_.unrepairable_extents.empty()) {
+    context_.scheduler.add_task(recheck_unrepairable_extents());
+  }
   if (has_task_) return;
   if (state_.is_running == 0 && state_.age_nanoseconds >= interval_nanoseconds) {
     state_ = {.is_running = 1};
@@ -41,12 +51,14 @@ void Scrubber::handle_tick() {
   if (state_.is_running != 0) context_.scheduler.add_task(run_scrub());
 }
 
-// Suspect extents are only in memory, so after a restart a scrub resumes at the first one.
+// Suspect and unrepairable extents are only in memory, so after a restart a scrub resumes at the
+// first one.
 void Scrubber::store_state() {
   ScrubState& stored = context_.store.get_log().get_scrub_state();
   stored = state_;
   for (const SuspectExtents* suspects :
-       {&std::as_const(repairing_extents_), &context_.store.get_suspect_extents()}) {
+       {&std::as_const(repairing_extents_), &context_.store.get_suspect_extents(),
+        &std::as_const(context_.unrepairable_extents)}) {
     if (suspects->empty()) continue;
     const ExtentId& id = *suspects->begin();
     if (stored.is_running == 0 ||
@@ -54,6 +66,11 @@ void Scrubber::store_state() {
       stored = {stored.age_nanoseconds, 1, id.base_index, id.key.get_address(0)};
     }
   }
+  has_inherited_damage_ &= state_.is_running != 0 || !repairing_extents_.empty() ||
+                           !context_.store.get_suspect_extents().empty();
+  const bool has_damage = has_inherited_damage_ || !context_.unrepairable_extents.empty();
+  if (has_damage) stored.is_running = kScrubFindsDamage;
+  context_.metrics.pool_damaged_shard_count = has_damage ? 1 : 0;
 }
 
 Task<> Scrubber::run_scrub() {
@@ -84,7 +101,18 @@ Task<> Scrubber::repair_suspect_extents() {
   next_repair_time_ = context_.scheduler.get_time() + context_.options.failure_timeout;
 }
 
-Task<Scrubber::Outcome> Scrubber::verify_extents(std::vector<ExtentId> ids) {
+Task<> Scrubber::recheck_unrepairable_extents() {
+  next_recheck_time_ = Timestamp::max();
+  while (!context_.unrepairable_extents.empty()) {
+    const ExtentId id = *context_.unrepairable_extents.begin();
+    const Outcome outcome = co_await verify_extents(std::vector(1, id), /*is_recheck=*/true);
+    if (!outcome.is_complete || outcome.has_unrepairable_block) break;
+    context_.unrepairable_extents.erase(id);
+  }
+  next_recheck_time_ = context_.scheduler.get_time() + kRecheckInterval;
+}
+
+Task<Scrubber::Outcome> Scrubber::verify_extents(std::vector<ExtentId> ids, bool is_recheck) {
   PageLoader& loader = context_.store.get_loader();
   const bool is_loaded = co_await loader.load_extents(ids);
   if (!is_loaded) co_return Outcome{.is_complete = false};
@@ -101,7 +129,7 @@ Task<Scrubber::Outcome> Scrubber::verify_extents(std::vector<ExtentId> ids) {
     }
     page_checks.push_back(loader.verify_page(id));
   }
-  Outcome outcome;
+  Outcome outcome{.is_recheck = is_recheck};
   co_await verify_blocks(std::move(blocks), std::move(page_checks), outcome);
   for (const ExtentId& id : history_ids) co_await verify_history(id, outcome);
   co_return outcome;
@@ -109,12 +137,13 @@ Task<Scrubber::Outcome> Scrubber::verify_extents(std::vector<ExtentId> ids) {
 
 Task<> Scrubber::verify_blocks(std::vector<StoredBlock> blocks, std::vector<Task<>> page_checks,
                                Outcome& outcome) {
-  VerifiedRead read(context_, peers_);
+  VerifiedRead read(context_, peers_, outcome.is_recheck);
   const PoolStatus status = co_await read.read_blocks(context_.store.get_background_file(), blocks);
   for (Task<>& check : page_checks) co_await check;
   co_await read.store_repairs();
   co_await limiter_.acquire_bytes(blocks.size() * kBlockSize);
   outcome.is_complete &= status == PoolStatus::kOk || status == PoolStatus::kCorrupt;
+  outcome.has_unrepairable_block |= status == PoolStatus::kCorrupt;
   outcome.block_count += blocks.size();
   for (size_t index = 0; status == PoolStatus::kUnavailable && index < blocks.size(); ++index) {
     if (!read.get_block(index).is_intact()) ++outcome.unavailable_count;

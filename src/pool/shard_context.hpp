@@ -39,6 +39,8 @@ struct ShardContext {
   MapVersion corruption_log_version = 0;
   LogLimiter damaged_message_log_limiter{};
   std::map<uint32_t, Timestamp> next_unwritable_report_times{};  // By base index.
+  // Each had a block that no replica has intact. The Scrubber erases those that no longer do.
+  SuspectExtents unrepairable_extents{};
   ReservationTable reservations{*this};
   TombstoneLimiter tombstones{*this};
   SpaceReporter space_reporter{*this};

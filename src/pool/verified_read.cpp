@@ -165,7 +165,8 @@ Task<PoolStatus> VerifiedRead::read_blocks(File& file, std::span<const StoredBlo
   for (const size_t index : corrupt_indexes) {
     const BlockAddress& address = blocks[index].address;
     data_[index] = copies_.get_block(blocks[index]);
-    if (status != PoolStatus::kCorrupt || data_[index].is_intact()) continue;
+    if (status != PoolStatus::kCorrupt || data_[index].is_intact() || is_recheck_) continue;
+    context_.unrepairable_extents.insert(get_extent_id(blocks[index]));
     ++context_.metrics.pool_unrepairable_block_count;
     spdlog::error("block {} of volume {} is corrupt, and no replica has an intact copy",
                   address.block_index, address.volume_id);

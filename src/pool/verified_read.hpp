@@ -36,7 +36,9 @@ class IntactCopies {
 
 class VerifiedRead {
  public:
-  VerifiedRead(ShardContext& context, PeerLinks& peers) : context_(context), peers_(peers) {}
+  // If `is_recheck`, an unrepairable block is neither logged nor counted again.
+  VerifiedRead(ShardContext& context, PeerLinks& peers, bool is_recheck = false)
+      : context_(context), peers_(peers), is_recheck_(is_recheck) {}
 
   // `blocks` are from the index, belong to one base slice, and outlive this object. Returns kStale
   // if the index has changed meanwhile, in which case the caller lists them again.
@@ -48,6 +50,7 @@ class VerifiedRead {
  private:
   ShardContext& context_;
   PeerLinks& peers_;
+  bool is_recheck_;
   BlockReader reader_;
   IntactCopies copies_;
   std::vector<BlockData> data_;

@@ -46,6 +46,7 @@ struct ShardCounters {
   Value pool_unrepairable_block_count{};
   Value pool_disk_error_count{};
   Value pool_full_shard_count{};
+  Value pool_damaged_shard_count{};  // It still has a block that no replica has intact.
 
   // Controller shards.
   Value flush_count{};

@@ -87,6 +87,19 @@ tests:
 
   - interval: 1m
     input_series:
+      - series: symblock_pool_damaged_shards{cluster="c",node="p"}
+        values: 1x90 0x10
+    alert_rule_test:
+      - alertname: SymblockUnrepairableBlocks
+        eval_time: 80m
+        exp_alerts:
+          - exp_labels: {cluster: c, node: p, severity: critical}
+            exp_annotations:
+              summary: "p has damaged blocks without an intact replica."
+      - {alertname: SymblockUnrepairableBlocks, eval_time: 95m}
+
+  - interval: 1m
+    input_series:
       - series: symblock_pool_disk_errors_total{cluster="c",node="p"}
         values: 0x30
       - series: symblock_pool_repaired_blocks_total{cluster="c",node="p"}

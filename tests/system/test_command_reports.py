@@ -1,9 +1,10 @@
-"""What commands report to scripts and operators. All tests are expected to fail."""
+"""What `status` reports about a block that is damaged on both disks."""
 
 import pytest
 
 from test_pool_failures import SMALL_POOL, corrupt_block, get_block
-from volume_data import MIB, assert_read_fails, create_filled_volume, empty_caches
+from volume_data import (BLOCK_SIZE, MIB, assert_read_fails, create_filled_volume, empty_caches,
+                         open_disk)
 
 DAMAGE_RISK = "unrepairable blocks"
 
@@ -22,21 +23,40 @@ def damaged_cluster(start_cluster):
     return cluster
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="an unrepairable block is only a risk")
-def test_health_is_not_ok_while_a_block_is_unreadable(damaged_cluster):
+def assert_damage_reported(cluster):
     # A failed read lowers the health for 10 s, so it comes second.
-    health = damaged_cluster.get_status()["health"]
-    assert_read_fails(damaged_cluster, "disk", MIB)
-    if health == "ok":
-        pytest.fail("the health is ok although a block is unreadable")
+    status = cluster.get_status()
+    assert status["health"] == "degraded"
+    assert any(DAMAGE_RISK in risk for risk in status["risks"])
+    assert_read_fails(cluster, "disk", MIB)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="the risk comes from a counter of the running process")
+def test_health_is_not_ok_while_a_block_is_unreadable(damaged_cluster):
+    assert_damage_reported(damaged_cluster)
+
+
 def test_status_reports_an_unreadable_block_after_a_restart(damaged_cluster):
+    for _ in range(2):
+        empty_caches(damaged_cluster)
+    assert_damage_reported(damaged_cluster)
+
+
+def test_status_reports_an_unreadable_block_after_its_replicas_have_moved(damaged_cluster):
+    directory = damaged_cluster.directory
+    damaged_cluster.run_command("add", "--dir", directory, "pool", "--count", 2)
+    damaged_cluster.run_command("remove", "--dir", directory, "pool-1", "pool-2")
+    assert_damage_reported(damaged_cluster)
+
+
+@pytest.mark.parametrize("remedy", ["write", "trim", "delete"])
+def test_health_returns_once_the_unreadable_block_is_gone(damaged_cluster, remedy):
     empty_caches(damaged_cluster)
-    status_text = damaged_cluster.run_command("status").stdout
-    assert_read_fails(damaged_cluster, "disk", MIB)
-    if DAMAGE_RISK not in status_text:
-        pytest.fail("the risk has disappeared although the block is still unreadable")
+    if remedy == "write":
+        open_disk(damaged_cluster, "disk").write(b"1" * BLOCK_SIZE, MIB)
+    elif remedy == "trim":
+        open_disk(damaged_cluster, "disk").trim(BLOCK_SIZE, MIB)
+    else:
+        damaged_cluster.run_command("volume", "delete", "disk", "--accept-data-loss")
+    damaged_cluster.wait_for_health()
+    empty_caches(damaged_cluster)
+    damaged_cluster.wait_for_health()

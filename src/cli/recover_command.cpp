@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "cli/attachment_commands.hpp"
 #include "cli/command.hpp"
 #include "management/volume_recovery.hpp"
 
@@ -80,9 +81,12 @@ void print_acceptance(const RecoveryReport& report) {
 
 void print_recovery(const RecoveryReport& report, const RecoveryOptions& options, bool is_json) {
   if (is_json)
-    return print_json({{"volumes", report.volumes}, {"accepted", options.accept_data_loss}});
+    return print_json({{"volumes", report.volumes},
+                       {"accepted", options.accept_data_loss},
+                       {"marks", describe_marks(report.marks)}});
   report.accepted_names.empty() ? print_affected_volumes(report.volumes) : print_acceptance(report);
   print_hosts(report.volumes);
+  if (options.accept_data_loss) print_marks(report.marks);
 }
 
 }  // namespace
@@ -103,6 +107,11 @@ void add_recover_command(CLI::App& root, CommandOptions& client) {
   command
       .add_flag("--zero-lost-data", options->zeroes_lost_data,
                 "Also accept a loss of pool disks, after which flushed data reads as zeros")
+      ->needs(acceptance);
+  command
+      .add_flag("--detach", options->detaches,
+                "The clients from before the loss are stopped: erase their marks, and ignore "
+                "attached hosts")
       ->needs(acceptance);
   command.add_flag("--ignore-attached", options->ignores_attached,
                    "Accept the loss even if hosts have stayed attached since before it");

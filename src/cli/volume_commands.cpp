@@ -80,7 +80,7 @@ void add_delete_command(CLI::App& noun, CommandOptions& client) {
   command.add_flag("--accept-data-loss", deletion.accept_data_loss,
                    "Delete the volumes even if they hold data");
   command.add_flag("--detach", deletion.detaches,
-                   "Delete the volumes even if they are attached; their clients get I/O errors");
+                   "Delete the volumes even if they are attached, and erase their marks");
 }
 
 void add_volume_show_command(CLI::App& noun, CommandOptions& client) {

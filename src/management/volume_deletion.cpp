@@ -4,6 +4,7 @@
 
 #include "management/attached_hosts.hpp"
 #include "management/command_error.hpp"
+#include "management/interruption_marks.hpp"
 #include "management/volume_allocation.hpp"
 #include "management/volume_usage.hpp"
 
@@ -121,10 +122,16 @@ void delete_volumes(ClusterConnection& connection, const VolumeDeletion& deletio
     volumes.push_back(&require_volume(*map, name));
     request.ids.push_back(volumes.back()->id);
   }
-  if (!deletion.accept_data_loss || !deletion.detaches)
-    return delete_under_seal(connection, deletion, request, volumes);
-  warn_about_hosts(connection, volumes);
-  connection.apply_change(request);
+  if (deletion.accept_data_loss && deletion.detaches) {
+    warn_about_hosts(connection, volumes);
+    connection.apply_change(request);
+  } else {
+    delete_under_seal(connection, deletion, request, volumes);
+  }
+  if (!deletion.detaches) return;
+  // A client that the deletion has cut off is not among these, so it keeps the name reserved.
+  MarkList marks = list_volume_marks(*map, request.ids);
+  erase_marks(connection, marks);
 }
 
 }  // namespace symblock

@@ -11,7 +11,7 @@ namespace symblock {
 struct VolumeDeletion {
   std::vector<std::string> names;
   bool accept_data_loss = false;  // Even if a volume holds data, or may.
-  bool detaches = false;          // Even if a volume is attached, or may be.
+  bool detaches = false;          // Even if a volume is attached, or may be. Erases its marks.
 };
 
 // Deletes all or none. Throws GuardError or CommandError.

@@ -134,6 +134,43 @@ std::map<VolumeId, AttachedHosts> fetch_lost_volume_hosts(ClusterConnection& con
   return std::move(reports.attached_hosts);
 }
 
+// Includes open attachments, because those of a host that has crashed stay open.
+MarkList list_pre_loss_marks(const ClusterMap& map, const RecoveryOptions& options) {
+  const std::vector<const Volume*> volumes = select_volumes(map, options);
+  const std::set<const Volume*> selection(volumes.begin(), volumes.end());
+  std::vector<const Attachment*> attachments;
+  for (const auto& [id, attachment] : *map.attachments) {
+    const Volume* volume = map.find_volume(attachment.volume_id);
+    if (!selection.contains(volume) || is_pinned(attachment)) continue;
+    if (has_unaccepted_loss(map, *volume) ||
+        is_opened_before_recovery(*volume, get_open_version(attachment))) {
+      attachments.push_back(&attachment);
+    }
+  }
+  return list_marks(map, attachments);
+}
+
+// A client that some server still reports is not stopped, and must be refused if it reconnects.
+void erase_marks_of_stopped_clients(ClusterConnection& connection, MarkList& marks) {
+  HostReports reports;
+  const auto is_stopped = [&reports](const InterruptionMark& mark) {
+    return !mark.is_connected ||
+           (reports.completeness && !reports.attached_hosts.contains(mark.volume_id));
+  };
+  if (std::ranges::any_of(marks, &InterruptionMark::is_connected)) {
+    std::ignore = wait_for_detachment([&]() -> Result<void> {
+      reports = fetch_host_reports(connection);
+      if (!reports.completeness || std::ranges::all_of(marks, is_stopped))
+        return reports.completeness;
+      return make_error(EBUSY, "a client is still attached");
+    });
+  }
+  MarkList stopped_marks;
+  std::ranges::copy_if(marks, std::back_inserter(stopped_marks), is_stopped);
+  erase_marks(connection, stopped_marks);
+  for (InterruptionMark& mark : marks) mark.is_erased = is_stopped(mark);
+}
+
 // Counts the slices that may still be declared lost, in the caches or in the pool.
 size_t count_undecided_slices(const ClusterMap& map) {
   size_t count = 0;
@@ -196,13 +233,16 @@ RecoveryReport recover_volumes(ClusterConnection& connection, const RecoveryOpti
     }
   }
   if (options.accept_data_loss && !options.zeroes_lost_data) require_no_pool_loss(*map, lost_ids);
-  const bool needs_detachment = options.accept_data_loss && !options.ignores_attached;
+  const bool needs_detachment =
+      options.accept_data_loss && !options.ignores_attached && !options.detaches;
   RecoveryReport report{
       .volumes = describe_affected_volumes(
           *map, options, fetch_lost_volume_hosts(connection, *map, lost_ids, needs_detachment))};
-  if (!options.accept_data_loss || lost_ids.empty()) return report;
-  connection.apply_change(request);
+  report.marks = list_pre_loss_marks(*map, options);
+  if (!options.accept_data_loss) return report;
+  if (!lost_ids.empty()) connection.apply_change(request);
   report.accepted_names = std::move(request.names);
+  if (options.detaches) erase_marks_of_stopped_clients(connection, report.marks);
   return report;
 }
 

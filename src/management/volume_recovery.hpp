@@ -8,6 +8,7 @@
 
 #include "management/cluster_connection.hpp"
 #include "management/description.hpp"
+#include "management/interruption_marks.hpp"
 
 namespace symblock {
 
@@ -17,12 +18,16 @@ struct RecoveryOptions {
   bool accept_data_loss = false;
   bool zeroes_lost_data = false;  // Accepts a loss of pool disks too.
   bool ignores_attached = false;
+  // The clients from before the loss are stopped, so their marks are erased. Implies the above.
+  bool detaches = false;
   std::optional<size_t> max_range_count;  // Per volume.
 };
 
 struct RecoveryReport {
   Json volumes;  // With their ranges and hosts, as they were before the acceptance.
   std::vector<std::string> accepted_names;
+  MarkList
+      marks;  // Of the clients that a loss, now or once it is accepted, keeps from reconnecting.
 };
 
 // Accepts all of the selected volumes' losses or none. Throws GuardError or CommandError.

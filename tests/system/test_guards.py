@@ -2,6 +2,7 @@
 
 import contextlib
 
+import nbd
 import pytest
 
 from harness import wait_until
@@ -58,6 +59,17 @@ def test_deleting_an_attached_empty_volume_needs_only_detach(cluster, library, f
     assert cluster.get_volume_names() == []
 
 
+def test_deletion_frees_the_name_of_an_interrupted_client_only_with_detach(cluster):
+    cluster.run_command("volume", "create", "kept", "freed", "--size", MIB)
+    disks = [open_disk(cluster, name) for name in ("kept", "freed")]
+    replace_nodes(cluster, "agent")
+    del disks
+    cluster.run_command("volume", "delete", "kept")
+    cluster.run_command("volume", "delete", "freed", DETACH)
+    assert cluster.get_error("volume", "create", "kept", "--size", MIB)["code"] == "in_use"
+    cluster.create_volume("freed", MIB)
+
+
 def test_a_detached_volume_is_deleted_while_its_slices_are_offline(start_cluster):
     cluster = start_cluster(destage_age=LONG_DESTAGE_AGE)
     create_filled_volume(cluster, "disk")
@@ -105,6 +117,56 @@ def test_a_loss_of_caches_needs_no_further_option(start_cluster):
     cluster.run_command("recover", "disk", ACCEPT)
     cluster.wait_for_health()
     assert cluster.run_query("recover")["volumes"] == []
+
+
+def list_marks(recovery):
+    return [(mark["export_name"], mark["is_erased"]) for mark in recovery["marks"]]
+
+
+@pytest.mark.parametrize("is_second_command", [False, True])
+def test_recover_erases_only_the_marks_of_lost_volumes_on_request(start_cluster, is_second_command):
+    cluster = start_cluster(destage_age=LONG_DESTAGE_AGE)
+    create_filled_volume(cluster, "disk")
+    create_filled_volume(cluster, "intact", MIB, "write-through")
+    disks = [open_disk(cluster, name) for name in ("disk", "intact")]
+    replace_nodes(cluster, "agent", *cluster.get_node_names("controller"))
+    del disks
+    command = ("recover", "--all", ACCEPT)
+    if is_second_command:
+        assert list_marks(cluster.run_query(*command)) == [("disk", False)]
+        with pytest.raises(nbd.Error):
+            open_disk(cluster, "disk")
+    assert list_marks(cluster.run_query(*command, DETACH)) == [("disk", True)]
+    open_disk(cluster, "disk").read(BLOCK_SIZE)
+    assert list_marks(cluster.run_query("volume", "detach", "intact")) == [("intact", True)]
+
+
+def test_recover_detaches_the_clients_of_a_host_that_is_still_down(start_cluster):
+    cluster = start_cluster(destage_age=LONG_DESTAGE_AGE)
+    create_filled_volume(cluster, "disk")
+    disk = open_disk(cluster, "disk")
+    names = cluster.get_node_names("controller")
+    cluster.destroy_nodes("agent", *names)
+    del disk
+    for name in names:
+        cluster.start_node(name)
+    assert list_marks(cluster.run_query("recover", "disk", ACCEPT, DETACH)) == [("disk", True)]
+    cluster.start()
+    open_disk(cluster, "disk").read(BLOCK_SIZE)
+
+
+def test_a_client_that_is_connected_during_recover_detach_cannot_return(start_cluster):
+    cluster = start_cluster(destage_age=LONG_DESTAGE_AGE)
+    create_filled_volume(cluster, "disk")
+    disk = open_disk(cluster, "disk")
+    replace_nodes(cluster, *cluster.get_node_names("controller"))
+    assert get_required_options(cluster, "recover", "disk", ACCEPT) == ["--ignore-attached"]
+    assert list_marks(cluster.run_query("recover", "disk", ACCEPT, DETACH)) == [("disk", False)]
+    with pytest.raises(nbd.Error):
+        disk.read(BLOCK_SIZE)
+    replace_nodes(cluster, "agent")
+    with pytest.raises(nbd.Error):
+        open_disk(cluster, "disk")
 
 
 def test_a_loss_of_pool_disks_needs_an_option_and_stays_listed(start_cluster):

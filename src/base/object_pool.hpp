@@ -18,6 +18,8 @@ class ObjectPool {
   }
 
   void release(Object& object) { free_objects_.push_back(&object); }
+  // Includes the released ones.
+  [[nodiscard]] std::deque<Object>& get_objects() { return objects_; }
 
  private:
   std::deque<Object> objects_;

@@ -18,7 +18,9 @@ namespace symblock {
 struct ReplyTarget {
   uint64_t channel_id = 0;  // 0 if nobody waits.
   uint64_t tag = 0;
-  uint32_t cost = 0;
+  // Both are 0 until the request is charged.
+  uint32_t cost : 29 = 0;
+  uint32_t memory_class : 3 = 0;
   // For the latency histogram. The time wraps around.
   uint32_t arrival_microseconds : 31 = 0;
   uint32_t is_write : 1 = 0;

@@ -222,6 +222,8 @@ class Client::Implementation final : private RouterHandler, private CompletionHa
         return fail_operation(operation, EIO);
       case IoStatus::kInvalid:
       case IoStatus::kPending:
+      case IoStatus::kReserved:
+      case IoStatus::kNeedsReservation:
         break;
     }
     finish_operation(operation, EINVAL);

@@ -6,6 +6,7 @@
 
 #include "base/test_hooks.hpp"
 #include "block/routing.hpp"
+#include "wire/reservation.hpp"
 
 namespace symblock {
 
@@ -161,7 +162,7 @@ void Router::send_ready_flows(Link& link) {
   }
 }
 
-void Router::send_operation(Link& link, Flow& flow) {
+void Router::send_operation(Link& link, Flow& flow, bool has_reservation) {
   ClientOperation& operation = flow.waiting.front();
   flow.waiting.pop_front();
   Attempt& attempt = allocate_attempt();
@@ -186,8 +187,12 @@ void Router::send_operation(Link& link, Flow& flow) {
 
   uint64_t watermark = operation.type == IoOperation::kFlush ? operation.first_map_version : 0;
   if (operation.is_mutation()) watermark = request_ids_.get_watermark(operation.request_id);
-  const uint16_t flags =
-      operation.get_flags() | flow.get_flags() | (link.is_full() ? kIoNeedsConnectionCredit : 0);
+  const bool needs_reservation =
+      !has_reservation && operation.type == IoOperation::kWrite &&
+      operation.length > (link.needs_reservations ? kMaxUnreservedLength : kMaxSpeculativeLength);
+  const uint16_t flags = (has_reservation ? kIoHasReservation : 0) |
+                         (needs_reservation ? kIoNeedsReservation : 0) | operation.get_flags() |
+                         flow.get_flags() | (link.is_full() ? kIoNeedsConnectionCredit : 0);
   IoRequest header{.tag = attempt.tag,
                    .session_id = session_id_,
                    .request_id = operation.request_id,
@@ -202,10 +207,30 @@ void Router::send_operation(Link& link, Flow& flow) {
                    .outstanding_cost = flow.outstanding_cost};
   add_evidence(operation, header);
   Channel& channel = link.get_or_connect(messenger_);
+  if (needs_reservation) return channel.send(MessageType::kIoRequest, header);
   std::byte* body = channel.append_request(sizeof header + get_request_payload_size(operation),
                                            sizeof(IoReply) + get_reply_payload_size(operation),
                                            link.outstanding_count - 1);
   encode_request_payload(operation, channel, store_value(body, header));
+}
+
+bool Router::repeat_unadmitted_attempt(Attempt& attempt, IoStatus status, ByteSpan payload) {
+  const auto reservation = consume_value<Reservation>(payload);
+  if (reservation.has_value() != (status == IoStatus::kReserved)) return false;
+  Link& link = *attempt.link;
+  Flow& flow = *attempt.flow;
+  ClientOperation* operation = attempt.operation;
+  link.needs_reservations = !reservation || reservation->has_waited != 0;
+  release_attempt(attempt);
+  if (operation != nullptr) {
+    if (--operation->attempt_count != 0) --metrics_.retry_count;
+    flow.waiting.push_front(*operation);
+    if (reservation) send_operation(link, flow, /*has_reservation=*/true);
+  } else if (reservation) {
+    link.get_or_connect(messenger_).send(MessageType::kCancelReservation, *reservation);
+  }
+  send_waiting(link, flow);
+  return true;
 }
 
 Router::Attempt& Router::allocate_attempt() {
@@ -283,6 +308,10 @@ bool Router::handle_message(Channel& channel, const Message& message) {
   if (is_pending) {
     send_waiting(link, flow);
     return true;
+  }
+  if (reply->status == IoStatus::kReserved || reply->status == IoStatus::kNeedsReservation)
+      [[unlikely]] {
+    return repeat_unadmitted_attempt(attempt, reply->status, payload);
   }
   // Until a ping that has overtaken it, the request waited in the shard and not in the network.
   congestion_.record_reply(tick_ - std::max(attempt.sent_tick, link.answered_ping_tick));

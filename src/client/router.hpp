@@ -88,7 +88,8 @@ class Router final : private MessageHandler {
     uint32_t outstanding_count = 0;
     uint32_t outstanding_cost = 0;
     uint32_t credit = kInitialCredit;
-    bool has_replied = false;  // On the current connection.
+    bool has_replied = false;         // On the current connection.
+    bool needs_reservations = false;  // The shard had no memory for the last request that asked.
     bool is_ping_outstanding = false;
     bool is_ping_padded = false;
     // When the last ping was sent, and the last one that has been answered.
@@ -125,7 +126,9 @@ class Router final : private MessageHandler {
   void send_waiting(Link& link, Flow& flow);
   void send_ready_flows(Link& link);
   // Sends the first waiting operation of `flow`.
-  void send_operation(Link& link, Flow& flow);
+  void send_operation(Link& link, Flow& flow, bool has_reservation = false);
+  // Handles kReserved and kNeedsReservation. Returns false for a malformed reply.
+  bool repeat_unadmitted_attempt(Attempt& attempt, IoStatus status, ByteSpan payload);
   Attempt& allocate_attempt();
   void release_attempt(Attempt& attempt);
 

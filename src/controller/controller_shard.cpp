@@ -55,6 +55,9 @@ class ControllerShard::Implementation final : public MessageHandler {
     if (message.type == MessageType::kWriteConfirmation) {
       return context_.challenges.handle_confirmation(channel, message.body);
     }
+    if (message.type == MessageType::kCancelReservation) {
+      return context_.admission.cancel_reservation(channel, message.body);
+    }
     if (channel.get_peer().kind != PeerKind::kNode) return false;
     switch (message.type) {
       case MessageType::kPartRequest:
@@ -88,8 +91,10 @@ class ControllerShard::Implementation final : public MessageHandler {
     if (auto* link = find_link<Link>(channel)) link->handle_close();
   }
 
-  [[nodiscard]] size_t get_held_bytes(const Channel& channel) const override {
-    return context_.admission.get_held_bytes(channel);
+  bool accept_large_request(Channel& channel, const FrameHeader& frame,
+                            const IoRequest& request) override {
+    timer_.record_activity();
+    return context_.admission.accept_large_request(channel, frame, request);
   }
 
   void handle_map(const ClusterMap* previous) override {
@@ -150,8 +155,8 @@ class ControllerShard::Implementation final : public MessageHandler {
     link_monitor_.handle_tick();
     request_markers();
     context_.flush_coordinator.handle_tick();
+    context_.admission.handle_tick();  // tick_homes drops the requests that this returns.
     tick_homes();
-    context_.admission.handle_tick();
     if (context_.challenges.handle_tick()) timer_.record_activity();
     context_.router.handle_tick();
     context_.scheduler.handle_tick();
@@ -231,6 +236,7 @@ class ControllerShard::Implementation final : public MessageHandler {
     context_.mirror_server.announce_space();
     context_.flusher.send_replies();
     context_.flush_coordinator.get_sender().send_requests();
+    context_.admission.finish_batch();
     for (PeerLink* link : context_.barrier_links) link->flush_barrier();
     context_.barrier_links.clear();
     if (!context_.runnable_homes.empty()) context_.request_batch();

@@ -29,6 +29,7 @@ struct ControllerOptions {
   // Writes wait for the next map version beyond this count. The rest of the counter's range is for
   // the writes in progress.
   uint64_t max_write_counter = uint64_t{3} << (kWriteCounterBits - 2);
+  uint32_t memory_divisor = 1;  // Of the limits of MemoryBudget, for simulations of small loads.
 };
 
 class CopyWorker;

@@ -24,8 +24,12 @@ class MessageAssembler {
     while (!partial_message_.empty()) {
       const size_t size = get_size(partial_message_.get_bytes());
       if (size == 0) return false;
-      if (size == partial_message_.size()) {
-        if (!handle_message(partial_message_.get_bytes())) return false;
+      if (size == partial_message_.size() || discarded_size_ != 0) {
+        if (discarded_size_ != 0) {
+          discarded_size_ -= partial_message_.size();
+        } else if (!handle_message(partial_message_.get_bytes())) {
+          return false;
+        }
         partial_message_.clear();
         if (partial_message_.capacity() > kMaxRetainedCapacity) partial_message_ = {};
         break;
@@ -34,8 +38,15 @@ class MessageAssembler {
       input = input.subspan(append_partial(input, size));
     }
     while (!input.empty()) {
+      if (discarded_size_ != 0) [[unlikely]] {
+        const size_t size = std::min(discarded_size_, input.size());
+        discarded_size_ -= size;
+        input = input.subspan(size);
+        continue;
+      }
       const size_t size = get_size(input);
       if (size == 0) return false;
+      if (discarded_size_ != 0) continue;
       if (size > input.size()) {
         append_partial(input, size);
         break;
@@ -46,6 +57,8 @@ class MessageAssembler {
     return true;
   }
 
+  // For `get_size`. The message, which has `size` bytes, is neither buffered nor handled.
+  void discard_message(size_t size) { discarded_size_ = size; }
   // Returns the bytes that an incomplete message lacks. The next input may be a prefix of them.
   [[nodiscard]] MutableByteSpan get_missing_bytes() {
     if (partial_message_.empty()) return {};
@@ -58,8 +71,11 @@ class MessageAssembler {
   }
   [[nodiscard]] size_t get_buffer_size() const { return partial_message_.capacity(); }
 
+  // Free for the callbacks, to do something only once per message.
+  bool is_message_accepted = false;
+
  private:
-  static constexpr size_t kMaxRetainedCapacity = size_t{128} * 1024;
+  static constexpr size_t kMaxRetainedCapacity = size_t{16} * 1024;  // By an idle stream.
 
   // Returns the number of bytes taken from `input`.
   size_t append_partial(ByteSpan input, size_t message_size) {
@@ -71,7 +87,8 @@ class MessageAssembler {
   }
 
   ByteBuffer partial_message_;
-  size_t message_size_ = 0;  // Of the partial message, or of its header while that is incomplete.
+  size_t discarded_size_ = 0;  // The rest of a discarded message.
+  size_t message_size_ = 0;    // Of the partial message, or of its header while that is incomplete.
 };
 
 }  // namespace symblock

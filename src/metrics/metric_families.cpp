@@ -65,6 +65,9 @@ constexpr std::array kControllerMetrics = std::to_array<SampledMetric>({
      "Requests that failed on lost or damaged data."},
     {"stalled_requests", &ShardSample::stalled_request_count,
      "The oldest requests, if they have waited for 5 s."},
+    {"admitted_bytes", &ShardSample::admitted_bytes, "Memory of requests and of unsent replies."},
+    {"unadmitted_requests", &ShardSample::unadmitted_request_count,
+     "Requests that wait in their hosts for that memory."},
 });
 
 constexpr std::array kPoolMetrics = std::to_array<SampledMetric>({

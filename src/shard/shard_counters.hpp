@@ -71,6 +71,8 @@ struct ShardCounters {
   Value held_write_count{};
   Value challenge_count{};  // As home.
   Value challenge_timeout_count{};
+  Value admitted_bytes{};            // Of MemoryBudget.
+  Value unadmitted_request_count{};  // Its tickets.
 };
 
 // A reading of one shard's counters, or the sum of several readings. Serialized in replies.

@@ -73,6 +73,7 @@ class ChannelState final : public Channel, public StreamHandler {
     return adopted_map_->make_header(type, body_size);
   }
   Identity& get_mutable_peer() { return peer_; }
+  void record_input(size_t size) { received_size_ += size; }
   void set_protocol_version(uint32_t version) { protocol_version_ = version; }
 
   // Sends ahead of the frames that are held until the handshake completes.

@@ -6,6 +6,20 @@
 
 namespace symblock {
 
+// The handler decides on the request's header whether the rest is buffered.
+size_t FrameReader::get_large_request_size(ChannelState& channel, MessageAssembler& assembler,
+                                           ByteSpan prefix) {
+  static_assert(kMaxHandshakeBodySize <= kMaxUnreservedBodySize, "the channel is established");
+  constexpr size_t kHeadSize = sizeof(ChecksummedHeader) + sizeof(IoRequest);
+  if (prefix.size() < kHeadSize) return kHeadSize;
+  const auto header = load_value<FrameHeader>(prefix.data());
+  const size_t size = sizeof(ChecksummedHeader) + header.body_size;
+  assembler.is_message_accepted = handler_.accept_large_request(
+      channel, header, load_value<IoRequest>(prefix.data() + sizeof(ChecksummedHeader)));
+  if (!assembler.is_message_accepted) assembler.discard_message(size);
+  return channel.is_closed() ? 0 : size;
+}
+
 void FrameReader::close_for_damage(ChannelState& channel, std::string_view part) {
   record_probe("messenger.damaged_frame");
   if (damaged_frame_count_ != nullptr) ++*damaged_frame_count_;

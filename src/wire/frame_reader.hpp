@@ -5,23 +5,25 @@
 
 #include "base/test_hooks.hpp"
 #include "wire/channel_table.hpp"
+#include "wire/reservation.hpp"
 
 namespace symblock {
 
 class FrameReader {
  public:
   // `damaged_frame_count` may be null.
-  FrameReader(ChannelTable& channels, Counter* damaged_frame_count)
-      : channels_(channels), damaged_frame_count_(damaged_frame_count) {}
+  FrameReader(ChannelTable& channels, MessageHandler& handler, Counter* damaged_frame_count)
+      : channels_(channels), handler_(handler), damaged_frame_count_(damaged_frame_count) {}
 
   // Calls `handle_frame(header, body)` for each frame that `bytes` completes, until the channel
   // closes. An invalid frame closes it.
   void consume_input(ChannelState& channel, MessageAssembler& assembler, ByteSpan bytes,
                      const auto& handle_frame) {
     assembler.consume_input(
-        bytes, [&](ByteSpan prefix) { return get_frame_size(channel, prefix); },
+        bytes, [&](ByteSpan prefix) { return get_frame_size(channel, assembler, prefix); },
         [&](ByteSpan frame) {
           const auto header = load_value<FrameHeader>(frame.data());
+          assembler.is_message_accepted = false;
           if (needs_verification(header) && !is_frame_body_intact(frame)) [[unlikely]] {
             close_for_damage(channel, "body");
             return false;
@@ -42,13 +44,14 @@ class FrameReader {
            (header.type == MessageType::kAdminRequest || header.type == MessageType::kMapRequest ||
             header.type == MessageType::kMapNotice ||
             header.type == MessageType::kWriteConfirmation ||
+            header.type == MessageType::kCancelReservation ||
             header.type == MessageType::kDatagramOffer ||
             header.type == MessageType::kDatagramReport ||
             header.type == MessageType::kSlotRequest);
   }
 
   // See `get_size` of MessageAssembler::consume_input.
-  size_t get_frame_size(ChannelState& channel, ByteSpan prefix) {
+  size_t get_frame_size(ChannelState& channel, MessageAssembler& assembler, ByteSpan prefix) {
     if (prefix.size() < sizeof(FrameHeader)) return sizeof(FrameHeader);
     const auto header = load_value<FrameHeader>(prefix.data());
     const size_t header_size = get_frame_header_size(header.type);
@@ -69,18 +72,25 @@ class FrameReader {
         channel.phase == ChannelPhase::kEstablished ||
         (header.type == MessageType::kMapUpdate && channel.catch_up.requested_version != 0);
     const uint32_t limit = may_be_large ? kMaxFrameBodySize : kMaxHandshakeBodySize;
-    if (header.body_size <= limit) [[likely]] {
+    if (header.body_size > limit) [[unlikely]] {
+      close_for_oversized_frame(channel, header.body_size, limit);
+      return 0;
+    }
+    if (header.body_size <= kMaxUnreservedBodySize || assembler.is_message_accepted ||
+        (header.type != MessageType::kIoRequest && header.type != MessageType::kPartRequest)) {
       return header_size + header.body_size;
     }
-    close_for_oversized_frame(channel, header.body_size, limit);
-    return 0;
+    return get_large_request_size(channel, assembler, prefix);
   }
 
+  size_t get_large_request_size(ChannelState& channel, MessageAssembler& assembler,
+                                ByteSpan prefix);
   void close_for_damage(ChannelState& channel, std::string_view part);
   void close_for_forbidden_frame(ChannelState& channel, FrameHeader header);
   void close_for_oversized_frame(ChannelState& channel, uint32_t body_size, uint32_t limit);
 
   ChannelTable& channels_;
+  MessageHandler& handler_;
   Counter* damaged_frame_count_;
 };
 

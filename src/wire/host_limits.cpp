@@ -61,8 +61,7 @@ void HostLimits::remove_host_channel(ChannelState& channel) {
 
 void HostLimits::measure_host_channel(ChannelState& channel) {
   const size_t held_bytes = channel.assembler.get_buffer_size() +
-                            channel.catch_up.deferred_frames.size() + channel.get_unsent_size() +
-                            handler_.get_held_bytes(channel);
+                            channel.catch_up.deferred_frames.size() + channel.get_unsent_size();
   channel.limits.host_usage->held_bytes +=
       held_bytes - std::exchange(channel.limits.held_bytes, held_bytes);
 }

@@ -21,9 +21,8 @@ struct HostUsage {
 
 class HostLimits {
  public:
-  HostLimits(Reactor& reactor, ChannelTable& channels, const MessageHandler& handler,
-             const MessengerOptions& options)
-      : reactor_(reactor), channels_(channels), handler_(handler), options_(options) {}
+  HostLimits(Reactor& reactor, ChannelTable& channels, const MessengerOptions& options)
+      : reactor_(reactor), channels_(channels), options_(options) {}
 
   // Adding a channel may close another. Removing one that was not added has no effect.
   void add_pending_channel(ChannelState& channel);
@@ -44,7 +43,6 @@ class HostLimits {
 
   Reactor& reactor_;
   ChannelTable& channels_;
-  const MessageHandler& handler_;
   const MessengerOptions& options_;
   std::map<std::string, std::set<ChannelId>> pending_channels_;  // By remote address.
   size_t pending_count_ = 0;

@@ -68,6 +68,10 @@ inline constexpr uint16_t kIoLeader = 1U << 6;
 inline constexpr uint16_t kIoBarrier = 1U << 7;
 // A leader that overwrites followers with another writer_id, which the home does not see.
 inline constexpr uint16_t kIoHasOtherWriters = 1U << 8;
+// A write without its payload, which asks for a kReserved reply (wire/reservation.hpp).
+inline constexpr uint16_t kIoNeedsReservation = 1U << 13;
+// The request uses the reservation of a kReserved reply.
+inline constexpr uint16_t kIoHasReservation = 1U << 15;
 
 constexpr bool is_mutation(IoOperation operation) {
   return operation == IoOperation::kWrite || operation == IoOperation::kTrim;
@@ -130,6 +134,9 @@ enum class IoStatus : uint32_t {
   kAccessDenied = 9,  // The session's host has no grant that allows the request.
   kPending = 10,      // Only sets the credit. It may arrive after the final reply.
   kUnconfirmed = 11,  // The write's challenge failed or timed out, so it was not applied.
+  // These two mean that the request had no effect.
+  kReserved = 16,          // A Reservation follows. Send the request again at once, or cancel that.
+  kNeedsReservation = 17,  // The write's payload was discarded. Send it with kIoNeedsReservation.
 };
 
 struct IoReply {

@@ -1,5 +1,6 @@
 #include "wire/map_catch_up.hpp"
 
+#include <algorithm>
 #include <cerrno>
 #include <vector>
 
@@ -9,7 +10,8 @@
 namespace symblock {
 namespace {
 
-// Input from a host pauses once this fraction of max_deferred_size is deferred.
+// Input from a host pauses once this fraction of max_deferred_size is deferred, or its share of an
+// eighth if many channels wait.
 constexpr size_t kHostDeferralDivisor = 64;
 
 // Only nodes listen. A host is never a source, so it cannot forge a map.
@@ -77,7 +79,7 @@ void MapCatchUp::defer_frame(ChannelState& channel, const FrameHeader& header, B
   if (is_first) start_catch_up(channel);
   if (!is_map_source(channel) && !channel.catch_up.is_input_paused &&
       channel.catch_up.deferred_frames.size() >=
-          options_.max_deferred_size / kHostDeferralDivisor) {
+          options_.max_deferred_size / std::max(kHostDeferralDivisor, 8 * waiting_ids_.size())) {
     channel.catch_up.is_input_paused = true;
     channel.connection->set_input_paused(true);
   }

@@ -35,6 +35,7 @@ enum class MessageType : uint16_t {
   kIoReply = 17,
   kWriteChallenge = 18,
   kWriteConfirmation = 19,
+  kCancelReservation = 22,  // wire/reservation.hpp
 
   // Between controller shards: controller/replication/peer_messages.hpp.
   kActivate = 32,

@@ -27,8 +27,8 @@ class MessengerCore final : public std::enable_shared_from_this<MessengerCore>,
         channels_(reactor, adopted_, *this,
                   [this](ChannelState& channel) { release_channel(channel); }),
         options_(options),
-        frame_reader_(channels_, options.damaged_frame_count),
-        limits_(reactor, channels_, handler, options_),
+        frame_reader_(channels_, handler, options.damaged_frame_count),
+        limits_(reactor, channels_, options_),
         catch_up_(reactor, store, adopted_, channels_, *this, options_),
         handshake_(reactor, adopted_, channels_, limits_, catch_up_, *this, options_) {}
 
@@ -142,6 +142,7 @@ class MessengerCore final : public std::enable_shared_from_this<MessengerCore>,
   // `assembler` is that of the connection, or that of the segments.
   void consume_frames(ChannelState& channel, MessageAssembler& assembler, ByteSpan bytes) {
     if (channel.is_closed()) return;
+    channel.record_input(bytes.size());
     frame_reader_.consume_input(
         channel, assembler, bytes, [&](const FrameHeader& header, ByteSpan body) {
           if (channel.phase == ChannelPhase::kEstablished && is_handler_message(header.type) &&

@@ -98,6 +98,8 @@ class Channel {
     return (output_ != nullptr ? output_->get_unsent_size() : held_output_.size()) +
            (segment_link_ != nullptr ? get_unsent_segment_size() : 0);
   }
+  // Returns the bytes of all ordered input so far, including an incomplete frame.
+  [[nodiscard]] uint64_t get_received_size() const { return received_size_; }
   // See Connection::lower_priority. Has no effect before the handshake.
   void lower_priority() {
     if (output_ != nullptr) output_->lower_priority();
@@ -176,6 +178,7 @@ class Channel {
   const MapReference* adopted_map_ = nullptr;
   MutableByteSpan unfinished_frame_;  // The last frame, until it has its checksums.
   ChannelId id_ = 0;
+  uint64_t received_size_ = 0;
   bool is_host_channel_ = false;  // Either end is a host.
   bool is_outgoing_ = false;
   bool is_established_ = false;
@@ -192,6 +195,8 @@ struct Message {
   ByteSpan body;               // Valid during the call.
   bool is_datagram = false;    // If so, it does not show that the channel's connection works.
 };
+
+struct IoRequest;
 
 class MessageHandler {
  public:
@@ -215,8 +220,13 @@ class MessageHandler {
   // A hint that a kIoRequest follows. `body` may be incomplete, and neither argument is authentic.
   virtual void prefetch_request(ChannelId /*channel_id*/, ByteSpan /*body*/,
                                 PrefetchStage /*stage*/) {}
-  // Returns the memory of the channel's unanswered requests and of their future replies.
-  [[nodiscard]] virtual size_t get_held_bytes(const Channel& /*channel*/) const { return 0; }
+  // Runs once at the start of each kIoRequest or kPartRequest above kMaxUnreservedBodySize, before
+  // its checksum is verified or its map version adopted. If it returns false, the frame is
+  // discarded.
+  virtual bool accept_large_request(Channel& /*channel*/, const FrameHeader& /*frame*/,
+                                    const IoRequest& /*request*/) {
+    return true;
+  }
   // Whether `message` may be handled before its map version is adopted, and before deferred frames.
   [[nodiscard]] virtual bool is_independent_of_map(const Message& /*message*/) const {
     return false;
@@ -235,7 +245,7 @@ struct MessengerOptions {
   // Beyond each of these limits, the Messenger closes an incoming connection.
   size_t max_pending_handshakes = 1024;
   size_t max_host_connections = 512;          // Per host.
-  size_t max_host_bytes = size_t{256} << 20;  // Per host: buffered input, requests and output.
+  size_t max_host_bytes = size_t{256} << 20;  // Per host: buffered input and output.
   Counter* damaged_frame_count = nullptr;     // If not null, it outlives the Messenger.
   uint16_t min_protocol_version = kMinProtocolVersion;
   uint32_t max_protocol_version = kProtocolVersion;

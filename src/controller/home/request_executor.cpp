@@ -102,7 +102,8 @@ RequestExecutor::Outcome RequestExecutor::execute_request(Request& request) {
   const Outcome outcome = try_execute(request);
   auto reservation = std::move(reservation_);
   if (outcome == Outcome::kHandled) return outcome;
-  if (request.part.is_speculative != 0) {
+  if (request.part.is_speculative != 0 ||
+      (outcome == Outcome::kNeedsEvent && home_.shard.admission.must_return_part(request))) {
     return finish_request(request, IoStatus::kRetry);
   }
   request.retain_payload();

@@ -107,7 +107,9 @@ bool PeerLink::handle_reply(const Message& message) {
     return challenge.has_value();
   }
   const auto reply = consume_value<IoReply>(body);
-  if (message.type != MessageType::kIoReply || !reply) return false;
+  // A shard that discards a request returns its tag without having verified it.
+  if (message.type != MessageType::kIoReply || !reply || !requests_.contains(reply->tag))
+    return false;
   handle_io_reply(*reply, body);
   return true;
 }

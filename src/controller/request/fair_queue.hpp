@@ -1,5 +1,5 @@
-// A queue of requests in which every volume gets the same number of blocks (self-clocked fair
-// queueing). The requests of one volume stay in order.
+// A queue in which every volume gets the same sum of get_queue_cost (self-clocked fair queueing).
+// The items of one volume stay in order.
 #pragma once
 
 #include <algorithm>
@@ -10,40 +10,44 @@
 
 namespace symblock {
 
+inline VolumeId get_queue_volume(const Request& request) { return request.header.volume_id; }
+inline uint32_t get_queue_cost(const Request& request) { return request.block_count; }
+
+template <typename Item>
 class FairQueue {
  public:
   [[nodiscard]] bool empty() const { return finish_times_.empty(); }
   [[nodiscard]] bool has_volume(VolumeId volume_id) const { return queues_.contains(volume_id); }
-  [[nodiscard]] Request& front() const { return finish_times_.begin()->second->front(); }
+  [[nodiscard]] Item& front() const { return finish_times_.begin()->second->front(); }
 
-  [[nodiscard]] bool has_matching_request(VolumeId volume_id, auto&& is_matching) const {
+  [[nodiscard]] bool has_matching_item(VolumeId volume_id, auto&& is_matching) const {
     const auto entry = queues_.find(volume_id);
     return entry != queues_.end() && std::ranges::any_of(entry->second, is_matching);
   }
 
-  void push(Request& request) {
-    RequestQueue& queue = queues_[request.header.volume_id];
-    if (queue.empty()) finish_times_.emplace(virtual_time_ + request.block_count, &queue);
-    queue.push_back(request);
+  void push(Item& item) {
+    Queue& queue = queues_[get_queue_volume(item)];
+    if (queue.empty()) finish_times_.emplace(virtual_time_ + get_queue_cost(item), &queue);
+    queue.push_back(item);
   }
 
-  Request& pop() {
+  Item& pop() {
     auto entry = finish_times_.extract(finish_times_.begin());
     virtual_time_ = entry.key();
-    RequestQueue& queue = *entry.mapped();
-    Request& request = queue.front();
+    Queue& queue = *entry.mapped();
+    Item& item = queue.front();
     queue.pop_front();
     if (queue.empty()) {
-      queues_.erase(request.header.volume_id);
+      queues_.erase(get_queue_volume(item));
     } else {
-      entry.key() += queue.front().block_count;
+      entry.key() += get_queue_cost(queue.front());
       finish_times_.insert(std::move(entry));
     }
-    return request;
+    return item;
   }
 
-  // Calls `visit(Request&)` for each request. `visit` may unlink that request.
-  void for_each_request(auto&& visit) {
+  // Calls `visit(Item&)` for each item. `visit` may unlink that item.
+  void for_each_item(auto&& visit) {
     for (auto& [volume_id, queue] : queues_) {
       for (auto position = queue.begin(); position != queue.end();) visit(*position++);
     }
@@ -52,9 +56,11 @@ class FairQueue {
   }
 
  private:
-  uint64_t virtual_time_ = 0;  // In blocks.
-  std::map<VolumeId, RequestQueue> queues_;
-  std::multimap<uint64_t, RequestQueue*> finish_times_;  // Of each queue's first request.
+  using Queue = IntrusiveList<Item, &Item::queue_hook>;
+
+  uint64_t virtual_time_ = 0;
+  std::map<VolumeId, Queue> queues_;
+  std::multimap<uint64_t, Queue*> finish_times_;  // Of each queue's first item.
 };
 
 }  // namespace symblock

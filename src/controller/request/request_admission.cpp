@@ -1,16 +1,17 @@
 #include "controller/request/request_admission.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
-#include "base/checksum.hpp"
 #include "base/test_hooks.hpp"
+#include "controller/home/held_writes.hpp"
 #include "controller/shard_context.hpp"
 
 namespace symblock {
 namespace {
 
-// Replies carry whole blocks, so they can be slightly more than twice their requests' cost.
-constexpr size_t kMaxUnsentReplyBytes = 2 * size_t{kMaxConnectionCost} + kMaxFlowCredit;
+constexpr uint32_t kReplyFrameSize = sizeof(ChecksummedHeader) + sizeof(IoReply);
 constexpr Duration kStallCheckInterval = std::chrono::milliseconds(500);
 constexpr Duration kMinStallTime = std::chrono::seconds(5);
 // A mirror that is silent for longer may have failed, and must not delay other slices.
@@ -20,12 +21,15 @@ constexpr size_t kMapNoticesPerBatch = 8;
 
 bool is_well_formed(const Request& request) {
   const IoRequest& header = request.header;
-  if ((header.flags & ~(kIoFua | kIoNeedsCredit | kIoNeedsConnectionCredit | kIoHasBacklog |
-                        kIoCancel | kIoCombine | kIoLeader | kIoHasOtherWriters)) != 0)
+  if ((header.flags & ~(kIoNeedsReservation | kIoHasReservation | kIoFua | kIoNeedsCredit |
+                        kIoNeedsConnectionCredit | kIoHasBacklog | kIoCancel | kIoCombine |
+                        kIoLeader | kIoHasOtherWriters)) != 0)
     return false;
   if ((header.flags & kIoCombine) != 0 && !get_request_range(header).can_combine(header.flags)) {
     return false;
   }
+  const bool lacks_payload = (header.flags & kIoNeedsReservation) != 0;
+  if (lacks_payload && header.operation != IoOperation::kWrite) return false;
   if (header.length == 0 || header.length > kMaxRequestSize || header.offset > kMaxVolumeSize ||
       header.offset % kSectorSize != 0 || header.length % kSectorSize != 0) {
     return false;
@@ -40,15 +44,36 @@ bool is_well_formed(const Request& request) {
            (!request.is_part() || request.is_aligned() || request.block_count == 1);
   }
   return header.operation == IoOperation::kWrite &&
-         request.payload.size() == request.block_count * sizeof(uint32_t) + header.length;
+         request.payload.size() ==
+             (lacks_payload ? 0 : request.block_count * sizeof(uint32_t) + header.length);
 }
 
-bool has_valid_checksums(const Request& request) {
-  for (uint32_t index = 0; index < request.block_count; ++index) {
-    const ByteSpan fragment = get_block_fragment(request.get_data(), request.header.offset, index);
-    if (compute_checksum(fragment) != request.get_checksum(index)) return false;
+Reservation make_reservation(const IoRequest& header, bool is_host, bool is_part) {
+  using enum MemoryClass;
+  const uint32_t cost = get_credit_cost(header.operation, header.length);
+  const bool is_bulk = cost > kMaxSmallBlockCount * kBlockSize;
+  MemoryClass memory_class = is_bulk ? kBulkRead : kSmallRead;
+  if (is_part) {
+    // An intent has one part at a time, so IntentBudget bounds those without a payload.
+    memory_class = header.operation == IoOperation::kWrite ? kPart : kNone;
+  } else if (header.operation == IoOperation::kFlush) {
+    memory_class = kFlush;
+  } else if (!is_host) {
+    memory_class = kForwarded;
+  } else if (is_mutation(header.operation)) {
+    memory_class = is_bulk ? kBulkWrite : kSmallWrite;
   }
-  return true;
+  return {MemoryBudget::get_request_size(memory_class, cost), memory_class};
+}
+
+// A frame that is too large for its header counts as a write of its whole size.
+Reservation make_frame_reservation(IoRequest header, bool is_host, MessageType type,
+                                   size_t body_size) {
+  if (header.operation != IoOperation::kWrite ||
+      body_size > size_t{header.length} + header.length / kSectorSize + kSectorSize) {
+    header = {.length = static_cast<uint32_t>(body_size), .operation = IoOperation::kWrite};
+  }
+  return make_reservation(header, is_host, type == MessageType::kPartRequest);
 }
 
 int64_t get_microseconds(const Reactor& reactor) {
@@ -62,34 +87,176 @@ uint32_t measure_microseconds(const Reactor& reactor, uint32_t start_microsecond
 
 }  // namespace
 
+RequestAdmission::RequestAdmission(ShardContext& context)
+    : context_(context), budget_(*this, context.options.memory_divisor) {}
+
+Requester& RequestAdmission::get_or_add_requester(Channel& channel) {
+  auto entry = requesters_.find(channel.get_id());
+  if (entry == requesters_.end()) [[unlikely]] {
+    const bool is_host = channel.get_peer().kind == PeerKind::kHost;
+    // A request then waits behind the hosts' backlog once, and not again at each hop.
+    if (is_host) channel.lower_priority();
+    Requester requester{.account = std::make_unique<MemoryAccount>(channel), .is_host = is_host};
+    entry = requesters_.emplace(channel.get_id(), std::move(requester)).first;
+  }
+  budget_.record_request(*entry->second.account);
+  return entry.value();
+}
+
 ReplyTarget RequestAdmission::make_reply_target(const Channel& channel,
                                                 const IoRequest& header) const {
-  const bool is_ping = header.operation == IoOperation::kPing;
   const bool is_write = is_mutation(header.operation) || header.operation == IoOperation::kFlush;
   return {.channel_id = channel.get_id(),
           .tag = header.tag,
-          .cost = is_ping ? 0 : get_credit_cost(header.operation, header.length),
           .arrival_microseconds = measure_microseconds(context_.reactor, 0),
           .is_write = is_write ? 1U : 0U,
           .volume_id = header.volume_id};
 }
 
-bool RequestAdmission::charge_credits(Channel& channel, const ReplyTarget& reply,
-                                      const IoRequest& header) {
-  auto entry = requesters_.find(channel.get_id());
-  if (entry == requesters_.end()) {
-    const bool is_host = channel.get_peer().kind == PeerKind::kHost;
-    // A request then waits behind the hosts' backlog once, and not again at each hop.
-    if (is_host) channel.lower_priority();
-    entry = requesters_.emplace(channel.get_id(), Requester{&channel, 0, 0, is_host}).first;
+// The header may be damaged, so it decides nothing final. A damaged tag closes the connection.
+bool RequestAdmission::accept_large_request(Channel& channel, const FrameHeader& frame,
+                                            const IoRequest& header) {
+  const Requester& requester = get_or_add_requester(channel);
+  MemoryAccount& account = *requester.account;
+  const Reservation reservation =
+      make_frame_reservation(header, requester.is_host, frame.type, frame.body_size);
+  if (((header.flags & kIoHasReservation) != 0 &&
+       budget_.try_take_memory(account, reservation, MemoryBudget::kReserved)) ||
+      budget_.can_admit(account, reservation, header.volume_id)) {
+    budget_.add_memory(account, reservation.memory_class, MemoryBudget::kInput, reservation.size);
+    return true;
   }
-  Requester& requester = entry.value();
-  if (!requester.is_host) return true;
-  if (channel.get_unsent_size() > kMaxUnsentReplyBytes || (header.flags & kIoLeader) != 0) {
+  record_probe("controller.payload_discarded");
+  context_.router.send_reply(make_reply_target(channel, header),
+                             requester.is_host ? IoStatus::kNeedsReservation : IoStatus::kRetry);
+  if (requester.is_host && budget_.has_excess_output(account)) close_stalled_channel(channel);
+  return false;
+}
+
+RequestArrival RequestAdmission::receive_request(Channel& channel, const Message& message,
+                                                 const IoRequest& header) {
+  Requester& requester = get_or_add_requester(channel);
+  MemoryAccount& account = *requester.account;
+  const bool claims_reservation = (header.flags & kIoHasReservation) != 0;
+  bool has_memory = false;
+  if (message.body.size() > kMaxUnreservedBodySize) {
+    has_memory = budget_.try_take_memory(
+        account,
+        make_frame_reservation(header, requester.is_host, message.type, message.body.size()),
+        MemoryBudget::kInput);
+  } else if (claims_reservation) [[unlikely]] {
+    has_memory = budget_.try_take_memory(account, make_reservation(header, true, false),
+                                         MemoryBudget::kReserved);
+  }
+  // A request with a reservation replaces one that the connection's credit has allowed.
+  if (requester.is_host &&
+      ((header.flags & kIoLeader) != 0 || budget_.has_excess_output(account) ||
+       (requester.cost >= kMaxConnectionCost && header.operation != IoOperation::kPing &&
+        !(has_memory && claims_reservation)))) [[unlikely]] {
+    return {};
+  }
+  return {&requester, make_reply_target(channel, header), has_memory};
+}
+
+IoStatus RequestAdmission::check_request(const Request& request) const {
+  if (!is_well_formed(request)) return IoStatus::kInvalid;
+  // The home repeats these checks at each attempt, since the map may change while a request waits.
+  if (request.is_part() || !is_rule_enabled("check_before_charge")) return IoStatus::kOk;
+  const RequestRouter& router = context_.router;
+  if (const IoStatus status = router.check_permission(request); status != IoStatus::kOk) {
+    return status;
+  }
+  const auto* volume = router.find_volume(request.header.volume_id);
+  if (volume == nullptr) return IoStatus::kNoVolume;
+  return request.header.offset + request.header.length > volume->size ? IoStatus::kOutOfRange
+                                                                      : IoStatus::kOk;
+}
+
+bool RequestAdmission::admit_request(Request& request, RequestArrival& arrival) {
+  if (const IoStatus status = check_request(request); status != IoStatus::kOk) [[unlikely]] {
+    context_.router.send_reply(arrival.reply, status);
     return false;
   }
-  if (reply.cost == 0) return true;
-  if (requester.cost >= kMaxConnectionCost) return false;
+  if (!charge_request(request.header, arrival, request.is_part())) return false;
+  request.reply = arrival.reply;
+  request.header.flags &= ~kIoHasReservation;
+  return true;
+}
+
+bool RequestAdmission::charge_request(const IoRequest& header, RequestArrival& arrival,
+                                      bool is_part) {
+  Requester& requester = *arrival.requester;
+  MemoryAccount& account = *requester.account;
+  ReplyTarget& reply = arrival.reply;
+  reply.cost = get_credit_cost(header.operation, header.length);
+  if (requester.is_host) charge_credits(requester, reply, header);
+  const Reservation reservation = make_reservation(header, requester.is_host, is_part);
+  if (reservation.memory_class == MemoryClass::kNone) return true;
+  if (!arrival.has_memory && !budget_.can_admit(account, reservation, header.volume_id))
+      [[unlikely]] {
+    // Another shard keeps no payload to send again, so its host or its intent repeats the request.
+    if (!requester.is_host || !budget_.try_add_ticket(account, reply, reservation)) {
+      record_probe("controller.request_not_admitted");
+      context_.router.send_reply(reply, IoStatus::kRetry);
+    }
+    return false;
+  }
+  if ((header.flags & kIoNeedsReservation) != 0 && header.operation == IoOperation::kWrite)
+      [[unlikely]] {
+    budget_.add_memory(account, reservation.memory_class, MemoryBudget::kReserved,
+                       reservation.size);
+    send_reservation(reply, reservation);
+    return false;
+  }
+  budget_.add_memory(account, reservation.memory_class, MemoryBudget::kAdmitted, reservation.size);
+  reply.memory_class = static_cast<uint32_t>(reservation.memory_class);
+  return true;
+}
+
+void RequestAdmission::send_reservation(const ReplyTarget& target, const Reservation& reservation) {
+  store_value(context_.router.send_reply(target, IoStatus::kReserved, sizeof reservation),
+              reservation);
+}
+
+bool RequestAdmission::cancel_reservation(Channel& channel, ByteSpan body) {
+  record_probe("controller.reservation_cancelled");
+  const auto reservation = consume_value<Reservation>(body);
+  return reservation && budget_.try_take_memory(*get_or_add_requester(channel).account,
+                                                *reservation, MemoryBudget::kReserved);
+}
+
+void RequestAdmission::answer_ticket(const Ticket& ticket, IoStatus status) {
+  if (status == IoStatus::kReserved) return send_reservation(ticket.reply, ticket.reservation);
+  context_.router.send_reply(ticket.reply, status);
+}
+
+void RequestAdmission::close_stalled_channel(Channel& channel) {
+  record_probe("controller.stalled_host_closed");
+  if (log_limiter_.try_acquire(context_.reactor.get_time())) {
+    spdlog::warn(
+        "closing a connection of host {:?}, whose transfers have stalled while other requests wait "
+        "for memory",
+        channel.get_peer().name);
+  }
+  context_.messenger.close(channel);
+}
+
+void RequestAdmission::for_each_waiting_request(const std::function<void(Request&)>& visit) {
+  context_.scheduler.for_each_deferred_request(visit);
+  for (Request& request : context_.router.get_requests()) {
+    if (request.age_hook.is_linked() || (request.hold && HeldWrites::is_suspended(request)))
+      visit(request);
+  }
+}
+
+// It then counts as disconnected, and so its queue drops it.
+void RequestAdmission::return_request(Request& request) {
+  context_.router.send_reply(std::exchange(request.reply, {}), IoStatus::kRetry);
+  context_.has_lost_requester = true;
+}
+
+void RequestAdmission::charge_credits(Requester& requester, const ReplyTarget& reply,
+                                      const IoRequest& header) {
   ++requester.request_count;
   requester.cost += reply.cost;
   CreditTable& credits = context_.scheduler.get_credits();
@@ -107,9 +274,10 @@ bool RequestAdmission::charge_credits(Channel& channel, const ReplyTarget& reply
     record_probe("controller.pending_reply");
     IoReply pending_reply = context_.router.make_reply(reply, IoStatus::kPending);
     add_credits(requester, reply, pending_reply);
-    channel.send(MessageType::kIoReply, pending_reply);
+    requester.account->channel.send(MessageType::kIoReply, pending_reply);
+    budget_.add_memory(*requester.account, MemoryClass::kNone, MemoryBudget::kOutput,
+                       kReplyFrameSize);
   }
-  return true;
 }
 
 void RequestAdmission::add_credits(Requester& requester, const ReplyTarget& target,
@@ -120,21 +288,6 @@ void RequestAdmission::add_credits(Requester& requester, const ReplyTarget& targ
   requester.connection_credit = reply.connection_credit;
 }
 
-size_t RequestAdmission::get_held_bytes(const Channel& channel) const {
-  const auto entry = requesters_.find(channel.get_id());
-  if (entry == requesters_.end()) return 0;
-  // The reply to a partial read carries a whole block.
-  return entry->second.cost + size_t{entry->second.request_count} * kBlockSize;
-}
-
-IoStatus RequestAdmission::validate_request(const Request& request) {
-  if (!is_well_formed(request)) return IoStatus::kInvalid;
-  if (request.header.operation == IoOperation::kWrite && !has_valid_checksums(request)) {
-    return IoStatus::kChecksumMismatch;
-  }
-  return IoStatus::kOk;
-}
-
 inline void RequestAdmission::record_host_reply(Requester& requester, const ReplyTarget& target,
                                                 IoStatus status) {
   --requester.request_count;
@@ -142,7 +295,7 @@ inline void RequestAdmission::record_host_reply(Requester& requester, const Repl
   context_.scheduler.get_credits().remove_requests(target.cost);
   ShardMetrics& metrics = context_.metrics;
   const uint32_t latency = measure_microseconds(context_.reactor, target.arrival_microseconds);
-  metrics.requests.record_request(target.is_write != 0, latency);
+  if (status != IoStatus::kReserved) metrics.requests.record_request(target.is_write != 0, latency);
   if (target.sample_weight != 0) [[unlikely]] {
     metrics.sampler.push_latency(
         {target.volume_id, static_cast<uint32_t>(target.sample_weight), latency});
@@ -168,11 +321,27 @@ std::byte* RequestAdmission::send_reply(const ReplyTarget& target, IoReply reply
     if (target.cost != 0) record_host_reply(requester, target, reply.status);
     add_credits(requester, target, reply);
   }
-  return store_value(requester.channel->append_reply(target.tag, sizeof(IoReply) + body_size),
-                     reply);
+  MemoryAccount& account = *requester.account;
+  const auto memory_class = static_cast<MemoryClass>(target.memory_class);
+  if (memory_class != MemoryClass::kNone) {
+    budget_.remove_memory(account, memory_class, MemoryBudget::kAdmitted,
+                          MemoryBudget::get_request_size(memory_class, target.cost));
+  }
+  // A short reply has no paid memory: it would keep the next request of the full size from fitting.
+  budget_.add_memory(account, body_size < kBlockSize ? MemoryClass::kNone : memory_class,
+                     MemoryBudget::kOutput, kReplyFrameSize + static_cast<uint32_t>(body_size));
+  return store_value(account.channel.append_reply(target.tag, sizeof(IoReply) + body_size), reply);
+}
+
+void RequestAdmission::finish_batch() {
+  budget_.finish_batch();
+  if (!unnotified_hosts_.empty()) send_map_notices();
 }
 
 void RequestAdmission::handle_tick() {
+  budget_.handle_tick();
+  context_.metrics.admitted_bytes = budget_.get_used_size();
+  context_.metrics.unadmitted_request_count = budget_.get_ticket_count();
   context_.scheduler.get_credits().set_congested(
       std::ranges::any_of(context_.peer_links, [](const auto& entry) {
         return entry.second->get_unacknowledged_count() > kCongestedBlockCount &&
@@ -205,6 +374,7 @@ void RequestAdmission::handle_close(Channel& channel) {
   const auto entry = requesters_.find(channel.get_id());
   if (entry == requesters_.end()) return;
   context_.scheduler.get_credits().remove_requests(entry->second.cost);
+  budget_.close_account(*entry->second.account);
   requesters_.erase(entry);
   context_.has_lost_requester = true;
 }
@@ -228,7 +398,7 @@ void RequestAdmission::send_map_notices() {
     const auto entry = requesters_.find(unnotified_hosts_.back());
     unnotified_hosts_.pop_back();
     if (entry == requesters_.end() || !entry->second.needs_map_notice) continue;
-    context_.messenger.announce_map(*entry->second.channel);
+    context_.messenger.announce_map(entry->second.account->channel);
     ++count;
   }
   if (!unnotified_hosts_.empty()) context_.request_batch();

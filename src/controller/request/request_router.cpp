@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/checksum.hpp"
 #include "base/test_hooks.hpp"
 #include "controller/home/slice_home.hpp"
 #include "controller/request/extent_listing.hpp"
@@ -15,7 +16,15 @@ namespace {
 constexpr uint8_t kMaxHopCount = 2;
 // A mirror that is silent for longer may have failed, and must not delay other slices.
 constexpr uint32_t kMaxBusyTickCount = 4;
-constexpr size_t kMaxRecycledBufferSize = 4 * size_t{kBlockSize};
+constexpr size_t kMaxRecycledBufferSize = 2 * size_t{kBlockSize};
+
+bool has_valid_checksums(const Request& request) {
+  for (uint32_t index = 0; index < request.block_count; ++index) {
+    const ByteSpan fragment = get_block_fragment(request.get_data(), request.header.offset, index);
+    if (compute_checksum(fragment) != request.get_checksum(index)) return false;
+  }
+  return true;
+}
 
 RequestSample make_sample(const Request& request, bool is_forwarded) {
   const IoRequest& header = request.header;
@@ -54,8 +63,9 @@ bool RequestRouter::handle_message(Channel& channel, const Message& message) {
     prefetch_request(channel.get_id(), *header, PrefetchStage::kEntries);
     prefetch_request(channel.get_id(), *header, PrefetchStage::kObjects);
   }
-  const ReplyTarget reply = context_.admission.make_reply_target(channel, *header);
-  if (!context_.admission.charge_credits(channel, reply, *header)) return false;
+  RequestArrival arrival = context_.admission.receive_request(channel, message, *header);
+  if (arrival.requester == nullptr) return false;
+  const ReplyTarget& reply = arrival.reply;
   if (header->operation == IoOperation::kPing) {
     if (body.size() > kPingPaddingSize) return false;
     if (std::byte* output = send_reply(reply, IoStatus::kOk, body.size()))
@@ -68,39 +78,57 @@ bool RequestRouter::handle_message(Channel& channel, const Message& message) {
     send_reply(reply, IoStatus::kSessionClosed);
     return true;
   }
-  if (header->operation == IoOperation::kFlush) [[unlikely]] {
-    context_.flush_coordinator.handle_request(reply, *header, body, message.map_version);
-    return true;
-  }
-  if (header->operation == IoOperation::kListExtents) [[unlikely]] {
-    const bool is_for_shard = message.type == MessageType::kShardListExtents;
-    (is_for_shard ? list_shard_extents : list_volume_extents)(context_, reply, *header);
+  if (header->operation == IoOperation::kFlush || header->operation == IoOperation::kListExtents)
+      [[unlikely]] {
+    handle_volume_request(message, *header, body, arrival);
     return true;
   }
 
   Request& request = requests_.acquire();
-  request.reply = reply;
   request.header = *header;
-  // A host that sends too high a time stops the clock only until the next map version.
-  request.header.logical_time =
-      std::min(header->logical_time, get_first_write_version(message.map_version + 1));
-  observe_logical_time(request.header.logical_time);
   request.arrival_number = ++arrival_count_;
   request.part = *part;
   request.policy = WritePolicy::kWriteBack;
   request.map_version = message.map_version;
   request.payload = body;
-  if (get_work_class(body.size() / kBlockSize) == WorkClass::kBulk) {
-    request.payload_storage = channel.take_message_buffer(body);
-  }
   request.first_block = header->offset / kBlockSize;
   if (part->operation == PartOperation::kReadPayload) {
     request.first_block += make_auxiliary_block(part->anchor_block, kFirstPayloadIndex);
   }
   request.block_count = count_touched_blocks(header->offset, header->length);
   request.key = get_routing_key(header->volume_id, request.first_block);
+  if (!context_.admission.admit_request(request, arrival)) [[unlikely]] {
+    release_request(request);
+    return true;
+  }
+  // A host that sends too high a time stops the clock only until the next map version.
+  request.header.logical_time =
+      std::min(header->logical_time, get_first_write_version(message.map_version + 1));
+  observe_logical_time(request.header.logical_time);
+  if (get_work_class(body.size() / kBlockSize) == WorkClass::kBulk) {
+    request.payload_storage = channel.take_message_buffer(body);
+  }
   if (!context_.scheduler.try_defer_request(request)) start_request(request);
   return true;
+}
+
+// A flush or a listing, which has no home. Its handler refuses it if it has no grant.
+void RequestRouter::handle_volume_request(const Message& message, IoRequest header,
+                                          ByteSpan payload, RequestArrival& arrival) {
+  if (message.type == MessageType::kShardListExtents) {
+    return list_shard_extents(context_, arrival.reply, header);
+  }
+  if (access_.check_request(header.session_id, header.volume_id, false, message.map_version) ==
+          IoStatus::kOk &&
+      !context_.admission.charge_request(header, arrival)) {
+    return;
+  }
+  if (header.operation == IoOperation::kListExtents) {
+    list_volume_extents(context_, arrival.reply, header);
+  } else {
+    header.flags &= ~kIoHasReservation;
+    context_.flush_coordinator.handle_request(arrival.reply, header, payload, message.map_version);
+  }
 }
 
 void RequestRouter::prefetch_request(ChannelId channel_id, const IoRequest& header,
@@ -127,14 +155,11 @@ void RequestRouter::prefetch_request(ChannelId channel_id, const IoRequest& head
 void RequestRouter::start_request(Request& request) {
   // These cache misses overlap with the checksum.
   if (!request.is_read_only()) context_.cache.arena.prefetch_free_slot();
-  if (const IoStatus status = RequestAdmission::validate_request(request);
-      status != IoStatus::kOk) {
-    if (status == IoStatus::kChecksumMismatch) {
-      ++context_.metrics.damaged_message_count;
-      context_.log_damaged_block({request.header.volume_id, request.first_block},
-                                 "in a write request, which its sender repeats");
-    }
-    return finish_request(request, status);
+  if (request.header.operation == IoOperation::kWrite && !has_valid_checksums(request)) {
+    ++context_.metrics.damaged_message_count;
+    context_.log_damaged_block({request.header.volume_id, request.first_block},
+                               "in a write request, which its sender repeats");
+    return finish_request(request, IoStatus::kChecksumMismatch);
   }
   // Not in route_request: a backlog would be counted again at each change of its slice.
   if (context_.metrics.sampler.count_request()) sample_request(request);
@@ -181,7 +206,6 @@ bool RequestRouter::is_mirror_busy(const Request& request) const {
 void RequestRouter::finish_batch() {
   if (context_.scheduler.finish_batch()) context_.request_batch();
   context_.combiner.finish_batch();
-  context_.admission.finish_batch();
 }
 
 void RequestRouter::route_request(Request& request) {

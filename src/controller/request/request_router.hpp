@@ -15,6 +15,7 @@
 
 namespace symblock {
 
+struct RequestArrival;
 struct ShardContext;
 
 class RequestRouter final : public ScheduledRequestHandler {
@@ -59,6 +60,8 @@ class RequestRouter final : public ScheduledRequestHandler {
   void finish_request(Request& request, IoStatus status);
   void release_request(Request& request);
 
+  // Includes released ones, which are in no queue.
+  [[nodiscard]] auto& get_requests() { return requests_.get_objects(); }
   RecentWrites& get_recent_writes() { return recent_writes_; }
   void observe_logical_time(LogicalTime time) { logical_time_ = std::max(logical_time_, time); }
   void advance_logical_time() { ++logical_time_; }
@@ -87,6 +90,8 @@ class RequestRouter final : public ScheduledRequestHandler {
   }
 
  private:
+  void handle_volume_request(const Message& message, IoRequest header, ByteSpan payload,
+                             RequestArrival& arrival);
   void start_request(Request& request) override;
   [[nodiscard]] bool is_space_low(const Request& request) const override;
   [[nodiscard]] bool is_mirror_busy(const Request& request) const override;

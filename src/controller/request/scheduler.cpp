@@ -44,7 +44,7 @@ bool Scheduler::is_filling_cache(const Request& request) const {
 bool Scheduler::try_defer_bulk(Request& request) {
   const IoOperation operation = request.header.operation;
   if (operation != IoOperation::kRead && operation != IoOperation::kWrite) return false;
-  FairQueue& queue = is_host_write(request) ? host_writes_ : reads_and_parts_;
+  FairQueue<Request>& queue = is_host_write(request) ? host_writes_ : reads_and_parts_;
   if (batch_block_count_ < get_bulk_limit() && queue.empty() && find_ready_queue() == nullptr &&
       !is_throttled(request)) {
     charge_request(request);
@@ -61,7 +61,7 @@ bool Scheduler::try_defer_unlock(Request& request) {
   const auto has_same_intent = [&](const Request& other) {
     return other.is_part() && other.get_intent_id() == request.get_intent_id();
   };
-  if (!reads_and_parts_.has_matching_request(request.header.volume_id, has_same_intent) ||
+  if (!reads_and_parts_.has_matching_item(request.header.volume_id, has_same_intent) ||
       !is_rule_enabled("unlock_follows_deferred_parts")) {
     return false;
   }
@@ -86,17 +86,17 @@ void Scheduler::charge_request(const Request& request) {
   if (needs_write_tokens(request)) write_token_count_ -= request.block_count;
 }
 
-FairQueue* Scheduler::find_ready_queue() {
+FairQueue<Request>* Scheduler::find_ready_queue() {
   std::array queues{&host_writes_, &reads_and_parts_};
   if (was_last_request_write_) std::swap(queues[0], queues[1]);
-  for (FairQueue* queue : queues) {
+  for (FairQueue<Request>* queue : queues) {
     if (!queue->empty() && !is_throttled(queue->front())) return queue;
   }
   return nullptr;
 }
 
 bool Scheduler::finish_batch() {
-  FairQueue* queue = find_ready_queue();
+  FairQueue<Request>* queue = find_ready_queue();
   for (; queue != nullptr && batch_block_count_ < get_bulk_limit(); queue = find_ready_queue()) {
     Request& request = queue->pop();
     charge_request(request);

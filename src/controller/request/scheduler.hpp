@@ -69,8 +69,8 @@ class Scheduler {
   void set_any_space_low(bool is_low) { is_any_space_low_ = is_low; }
   // Calls `visit(Request&)`, which may release that request.
   void for_each_deferred_request(auto&& visit) {
-    host_writes_.for_each_request(visit);
-    reads_and_parts_.for_each_request(visit);
+    host_writes_.for_each_item(visit);
+    reads_and_parts_.for_each_item(visit);
   }
   // Returns whether the next batch can start more requests.
   bool finish_batch();
@@ -114,7 +114,7 @@ class Scheduler {
   [[nodiscard]] bool needs_write_tokens(const Request& request) const;
   [[nodiscard]] bool is_throttled(const Request& request) const;
   void charge_request(const Request& request);
-  FairQueue* find_ready_queue();
+  FairQueue<Request>* find_ready_queue();
   void add_write_tokens(int64_t block_count);
   [[nodiscard]] uint32_t scale_to_load(int64_t limit) const;
   [[nodiscard]] uint32_t get_copy_limit(bool is_repair) const;
@@ -129,8 +129,8 @@ class Scheduler {
   bool is_any_space_low_ = false;
   // In blocks. A request of any size may start while it is positive.
   int64_t write_token_count_ = 0;
-  FairQueue host_writes_;
-  FairQueue reads_and_parts_;
+  FairQueue<Request> host_writes_;
+  FairQueue<Request> reads_and_parts_;
   std::optional<Timestamp> repair_start_time_;
 };
 

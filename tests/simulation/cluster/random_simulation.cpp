@@ -64,6 +64,8 @@ ClusterOptions draw_cluster_options(uint64_t seed) {
     options.controller.hot_range_rate = 1;
     options.controller.combining_interval = seed % 2 == 0 ? 100us : 5ms;
   }
+  // Four small requests, or one, fill a shard.
+  if (seed % 13 < 3) options.controller.memory_divisor = seed % 2 == 0 ? 1024 : 4096;
   options.pool.index_cache_bytes = std::array{0U, 8U, 32U, 1024U}[seed / 3 % 4] << 10;
   options.pool.max_inline_entry_count = std::array{0U, 2U, 32U}[seed / 12 % 3];
   if (seed % 11 < 4) options.pool.step_limit = {.budget = {}, .pause = 10us};

@@ -115,8 +115,31 @@ TEST(Grants, RevocationAppliesToCombinedRequests) {
     };
     const ClusterOptions options = make_hot_range_options(2);
     EXPECT_EQ(run_script(script, options, 1), "");
+    missing_rule = "check_before_charge";
+    EXPECT_EQ(run_script(script, options, 1), "");
     EXPECT_EQ(run_script(script, options, 1, "check_followers"), "script: expected a denial");
+    missing_rule = {};
   }
+}
+
+TEST(Grants, DeniedWriteGetsNoMemory) {
+  const auto script = [](Scenario& scenario) {
+    attach_host(scenario);
+    change_host(scenario, kRevokeVolumes);
+    bool has_reservation = false;
+    scenario.add_trap([&](const Frame& frame) {
+      has_reservation |= frame.header.type == MessageType::kIoReply &&
+                         load_value<IoReply>(frame.body.data()).status == IoStatus::kReserved;
+      return false;
+    });
+    const RequestPointer request = scenario.submit(0, kWrite, 0, 8 * uint64_t{kBlocksPerExtent});
+    request->may_be_denied = true;
+    scenario.wait_for(request, EACCES);
+    Scenario::require(!has_reservation, "no reservation");
+  };
+  EXPECT_EQ(run_script(script, make_scenario_options(), 1), "");
+  EXPECT_EQ(run_script(script, make_scenario_options(), 1, "check_before_charge"),
+            "script: expected no reservation");
 }
 
 // Each of these operations takes write access away. kGrantVolumes makes the grant read-only.

@@ -105,7 +105,8 @@ TEST(Overload, LogThatFloodsItsMirrorQueuesInTheHosts) {
     uint64_t sent_count = 0;
     scenario.add_trap([&](const Frame& frame) {
       if (frame.header.type == MessageType::kIoRequest && frame.body.size() > kBlockSize &&
-          load_value<IoRequest>(frame.body.data()).timeout_count == 0) {
+          load_value<IoRequest>(frame.body.data()).timeout_count == 0 &&
+          (load_value<IoRequest>(frame.body.data()).flags & kIoHasReservation) == 0) {
         ++sent_count;
       }
       return false;

@@ -8,6 +8,7 @@
 #include "control/node_messages.hpp"
 #include "map/map_format.hpp"
 #include "wire/extent_list.hpp"
+#include "wire/reservation.hpp"
 
 namespace symblock::fake {
 namespace {
@@ -69,6 +70,12 @@ class Cluster::Shard final : private MessageHandler {
     const IoRequest header = consume_value<IoRequest>(body).value();
     if (header.operation == IoOperation::kPing) {
       channel.send(MessageType::kIoReply, IoReply{.tag = header.tag});
+      return true;
+    }
+    if ((header.flags & kIoNeedsReservation) != 0) {
+      const Reservation reservation{header.length};
+      channel.send(MessageType::kIoReply, IoReply{header.tag, IoStatus::kReserved, cluster_.credit},
+                   get_value_bytes(reservation));
       return true;
     }
     ReceivedRequest& request = cluster_.requests.emplace_back(node_id_, channel.get_id(), header,

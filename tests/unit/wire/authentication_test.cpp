@@ -186,13 +186,20 @@ TEST_F(AuthenticationTest, IdleConnectionsDisplaceOnlyEachOther) {
   establish_host("second");
 }
 
+// Returns enough of a frame of kExtentSize for the receiver to allocate its buffer.
+ByteVector encode_frame_start() {
+  ByteVector bytes = encode_frame({kExtentSize, kTestMessage});
+  bytes.resize(bytes.size() + kSectorSize);
+  return bytes;
+}
+
 TEST_F(AuthenticationTest, HostsConnectionsShareOneMemoryLimit) {
   options.max_host_bytes = 5 * kExtentSize / 2;
   Peer& server = start_node(1);
   for (const char* name : {"first", "first", "second", "second", "first"}) {
     run_for(1ms);
     EXPECT_TRUE(server.closes.empty());
-    establish_host(name).send_bytes(encode_frame({kExtentSize, kTestMessage}));
+    establish_host(name).send_bytes(encode_frame_start());
   }
   expect_close(server, EPROTO, "the connections of host \"first\" hold more than");
 }
@@ -202,7 +209,7 @@ TEST_F(AuthenticationTest, MemoryLimitKeepsTheEarlierFrames) {
   options.max_host_bytes = 5 * kExtentSize / 2;
   start_node(1);
   for (int index = 0; index < 3; ++index) {
-    establish_host("first").send_bytes(encode_frame({kExtentSize, kTestMessage}));
+    establish_host("first").send_bytes(encode_frame_start());
     run_for(1ms);
   }
   EXPECT_TRUE(run_until([&] { return scripted_peers.back().is_closed; }));
@@ -214,7 +221,7 @@ TEST_F(AuthenticationTest, IdleConnectionsLeaveMemoryForANewFrame) {
   options.max_host_bytes = 5 * kExtentSize / 2;
   start_node(1);
   for (int index = 0; index < 3; ++index) {
-    establish_host("first").send_bytes(encode_frame({kExtentSize, kTestMessage}));
+    establish_host("first").send_bytes(encode_frame_start());
     run_for(5s);
   }
   const bool is_newest_closed = scripted_peers.back().is_closed;

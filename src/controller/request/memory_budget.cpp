@@ -1,0 +1,286 @@
+#include "controller/request/memory_budget.hpp"
+
+#include <algorithm>
+#include <vector>
+
+#include "base/test_hooks.hpp"
+
+namespace symblock {
+namespace {
+
+// In MiB, by MemoryClass. Two of the largest writes fit, so that one can arrive beside the other.
+constexpr std::array<uint64_t, kMemoryClassCount> kClassLimits{8, 8, 32, 36, 16, 64, 16, 16};
+// Beyond this, a connection gets only one ticket.
+constexpr size_t kMaxTicketCount = 65536;
+// What a connection may have in transfer and still get memory from the second half of a class, so
+// that a slow network does not hold all of it.
+constexpr uint64_t kMaxTransferSize = kMaxFlowCredit;
+// The unread replies of MemoryClass::kNone that a connection may have while that class is full.
+constexpr uint32_t kMaxExcessOutputSize = 2 * kPingPaddingSize;
+// A connection is stalled if it transfers less than kMinProgressSize in this many ticks. A host
+// with tickets sends pings more often than that.
+constexpr uint32_t kTransferTimeoutTickCount = 100;
+constexpr uint64_t kMinProgressSize = uint64_t{64} * 1024;
+// A full class is stalled if no request of it ends in this many ticks.
+constexpr uint32_t kStallTickCount = 10;
+constexpr uint32_t kStalledVolumeTickCount = 100;
+
+}  // namespace
+
+MemoryBudget::MemoryBudget(MemoryBudgetHandler& handler, uint32_t divisor) : handler_(handler) {
+  for (size_t index = 0; index < kMemoryClassCount; ++index) {
+    pools_[index].limit = (kClassLimits[index] << 20) / (index == 0 ? 1 : divisor);
+  }
+}
+
+uint64_t MemoryBudget::get_used_size() const {
+  uint64_t size = 0;
+  for (const Pool& pool : pools_) size += pool.used_size;
+  return size;
+}
+
+bool MemoryBudget::Pool::has_space(uint32_t size) const {
+  return used_size + size <= limit || used_size == 0 || !is_rule_enabled("bound_memory");
+}
+
+bool MemoryBudget::is_transfer_limited(const Pool& pool, const MemoryAccount& account,
+                                       uint32_t size) {
+  return account.transfer_size >= kMaxTransferSize && pool.is_above_half(size) &&
+         account.channel.get_peer().kind == PeerKind::kHost && is_rule_enabled("bound_memory") &&
+         is_rule_enabled("limit_transfers");
+}
+
+bool MemoryBudget::is_volume_limited(const Pool& pool, VolumeId volume_id, uint32_t size) {
+  return pool.is_above_half(size) && pool.used_size != 0 &&
+         pool.stalled_volumes.contains(volume_id);
+}
+
+bool MemoryBudget::can_admit_above_half(Pool& pool, const MemoryAccount& account, uint32_t size,
+                                        VolumeId volume_id) {
+  if (is_volume_limited(pool, volume_id, size) || is_transfer_limited(pool, account, size)) {
+    return false;
+  }
+  const bool can_admit =
+      pool.has_space(size) && (!pool.is_blocked || !is_rule_enabled("admit_in_turn"));
+  pool.was_full |= !can_admit;
+  return can_admit;
+}
+
+bool MemoryBudget::try_add_ticket(MemoryAccount& account, const ReplyTarget& reply,
+                                  Reservation reservation) {
+  Pool& pool = get_pool(reservation.memory_class);
+  if ((ticket_count_ >= kMaxTicketCount && !account.tickets.empty()) ||
+      is_volume_limited(pool, reply.volume_id, reservation.size)) {
+    return false;
+  }
+  record_probe("controller.ticket_added");
+  Ticket& ticket = tickets_.acquire();
+  ticket.account = &account;
+  ticket.reply = reply;
+  ticket.reservation = reservation;
+  ticket.reservation.has_waited = 1;
+  account.tickets.push_back(ticket);
+  pool.tickets.push(ticket);
+  pool.is_blocked = true;
+  ++ticket_count_;
+  return true;
+}
+
+bool MemoryBudget::try_take_memory(MemoryAccount& account, const Reservation& reservation,
+                                   MemoryAccount::Stage stage) {
+  const auto index = static_cast<size_t>(reservation.memory_class);
+  if (index >= kMemoryClassCount || reservation.size == 0 ||
+      account.sizes[index][stage] < reservation.size) {
+    return false;
+  }
+  remove_memory(account, reservation.memory_class, stage, reservation.size);
+  record_progress(account);
+  return true;
+}
+
+void MemoryBudget::start_transfer(MemoryAccount& account) {
+  transferring_accounts_.push_back(account);
+  record_progress(account);
+}
+
+void MemoryBudget::record_progress(MemoryAccount& account) const {
+  account.progress_tick = tick_;
+  account.received_size = account.channel.get_received_size();
+  account.sent_size = 0;
+}
+
+// Replies count until a measurement shows that they have left. The unsent bytes are attributed to
+// the classes with the largest replies first.
+void MemoryBudget::measure_output(MemoryAccount& account) {
+  size_t unsent_size = account.channel.get_unsent_size();
+  for (size_t index = kMemoryClassCount; index-- != 0;) {
+    const uint32_t output_size = account.sizes[index][kOutput];
+    const auto kept_size = static_cast<uint32_t>(std::min<size_t>(output_size, unsent_size));
+    unsent_size -= kept_size;
+    if (kept_size == output_size) continue;
+    remove_memory(account, static_cast<MemoryClass>(index), kOutput, output_size - kept_size);
+    account.sent_size += output_size - kept_size;
+  }
+}
+
+bool MemoryBudget::measure_excess_output(MemoryAccount& account) {
+  measure_output(account);
+  return !get_pool(MemoryClass::kNone).has_space(0) &&
+         account.sizes[static_cast<size_t>(MemoryClass::kNone)][kOutput] > kMaxExcessOutputSize;
+}
+
+void MemoryBudget::measure_transfers() {
+  for (auto entry = transferring_accounts_.begin(); entry != transferring_accounts_.end();) {
+    MemoryAccount& account = *entry++;
+    measure_output(account);
+    if (account.transfer_size == 0) account.transfer_hook.unlink();
+  }
+}
+
+void MemoryBudget::close_account(MemoryAccount& account) {
+  for (size_t index = 0; index < kMemoryClassCount; ++index) {
+    const auto& sizes = account.sizes[index];
+    pools_[index].used_size -= uint64_t{sizes[kReserved]} + sizes[kInput] + sizes[kOutput];
+    pools_[index].closed_size += sizes[kAdmitted];
+  }
+  has_closed_tickets_ |= !account.tickets.empty();
+  account.tickets.clear_and_dispose([](Ticket* ticket) { ticket->account = nullptr; });
+}
+
+void MemoryBudget::finish_batch() {
+  if (ticket_count_ == 0 &&
+      std::ranges::none_of(pools_, [](const Pool& pool) { return pool.is_above_half(0); })) {
+    return;
+  }
+  measure_transfers();
+  for (Pool& pool : pools_) {
+    pool.is_blocked = !serve_tickets(pool);
+    pool.was_full |= pool.is_blocked;
+  }
+}
+
+// A host that has stopped would hold its reservations until the timeout, each in turn.
+bool MemoryBudget::is_ticket_valid(const Pool& pool, const Ticket& ticket) const {
+  return ticket.account != nullptr &&
+         (tick_ - ticket.account->request_tick < kTransferTimeoutTickCount ||
+          !is_rule_enabled("skip_silent_hosts")) &&
+         !is_volume_limited(pool, ticket.reply.volume_id, ticket.reservation.size);
+}
+
+// Returns false if a ticket waits for space.
+bool MemoryBudget::serve_tickets(Pool& pool) {
+  const auto must_postpone = [&](const Ticket& ticket) {
+    return is_ticket_valid(pool, ticket) &&
+           is_transfer_limited(pool, *ticket.account, ticket.reservation.size);
+  };
+  const auto lacks_space = [&](const Ticket& ticket) {
+    return is_ticket_valid(pool, ticket) && !pool.has_space(ticket.reservation.size);
+  };
+  const auto serve_ticket = [&](Ticket& ticket) {
+    finish_ticket(ticket, is_ticket_valid(pool, ticket) ? IoStatus::kReserved : IoStatus::kRetry);
+  };
+  for (auto entry = pool.postponed_tickets.begin(); entry != pool.postponed_tickets.end();) {
+    TicketQueue& queue = entry->second;
+    while (!queue.empty() && !must_postpone(queue.front())) {
+      if (lacks_space(queue.front())) return false;
+      serve_ticket(queue.front());
+    }
+    entry = queue.empty() ? pool.postponed_tickets.erase(entry) : std::next(entry);
+  }
+  while (!pool.tickets.empty()) {
+    if (const Ticket& ticket = pool.tickets.front(); must_postpone(ticket)) {
+      pool.postponed_tickets[ticket.reply.channel_id].push_back(pool.tickets.pop());
+    } else if (lacks_space(ticket)) {
+      return false;
+    } else {
+      serve_ticket(pool.tickets.pop());
+    }
+  }
+  return true;
+}
+
+void MemoryBudget::finish_ticket(Ticket& ticket, IoStatus status) {
+  if (status == IoStatus::kReserved) {
+    add_memory(*ticket.account, ticket.reservation.memory_class, kReserved,
+               ticket.reservation.size);
+  }
+  if (ticket.account != nullptr) handler_.answer_ticket(ticket, status);
+  ticket.queue_hook.unlink();
+  ticket.account_hook.unlink();
+  tickets_.release(ticket);
+  --ticket_count_;
+}
+
+void MemoryBudget::drop_closed_tickets() {
+  for (Pool& pool : pools_) {
+    pool.tickets.for_each_item([this](Ticket& ticket) {
+      if (ticket.account == nullptr) finish_ticket(ticket, IoStatus::kRetry);
+    });
+    pool.is_blocked &= !pool.tickets.empty();
+  }
+}
+
+void MemoryBudget::handle_tick() {
+  ++tick_;
+  measure_transfers();
+  close_stalled_channels();
+  if (tick_ % kTransferTimeoutTickCount == 0 && std::exchange(has_closed_tickets_, false)) {
+    drop_closed_tickets();
+  }
+  for (size_t index = 0; index < kMemoryClassCount; ++index) {
+    Pool& pool = pools_[index];
+    pool.used_size -= std::exchange(pool.closed_size, 0);
+    std::erase_if(pool.stalled_volumes, [&](const auto& entry) { return entry.second == tick_; });
+    if (!std::exchange(pool.was_full, false)) {
+      pool.progress_tick = tick_;
+    } else if (tick_ - pool.progress_tick >= kStallTickCount) {
+      pool.progress_tick = tick_;
+      return_waiting_requests(static_cast<MemoryClass>(index));
+    }
+  }
+}
+
+void MemoryBudget::close_stalled_channels() {
+  for (MemoryAccount& account : transferring_accounts_) {
+    if (account.channel.get_received_size() - account.received_size + account.sent_size >=
+        kMinProgressSize) {
+      record_progress(account);
+    }
+    if (tick_ - account.progress_tick < kTransferTimeoutTickCount ||
+        account.channel.get_peer().kind != PeerKind::kHost ||
+        !is_rule_enabled("close_stalled_transfers")) {
+      continue;
+    }
+    for (size_t index = 0; index < kMemoryClassCount; ++index) {
+      const auto& sizes = account.sizes[index];
+      if (pools_[index].was_full && (sizes[kReserved] | sizes[kInput] | sizes[kOutput]) != 0) {
+        record_progress(account);
+        handler_.close_stalled_channel(account.channel);
+        break;
+      }
+    }
+  }
+}
+
+// The oldest keep their positions, in case that they are only slow.
+void MemoryBudget::return_waiting_requests(MemoryClass memory_class) {
+  if (!is_rule_enabled("return_stalled_requests")) return;
+  std::vector<Request*> requests;
+  handler_.for_each_waiting_request([&](Request& request) {
+    if (static_cast<MemoryClass>(request.reply.memory_class) == memory_class) {
+      requests.push_back(&request);
+    }
+  });
+  std::ranges::sort(requests, {}, &Request::arrival_number);
+  Pool& pool = get_pool(memory_class);
+  uint64_t waiting_size = 0;
+  for (Request* request : requests) {
+    waiting_size += get_request_size(memory_class, request->reply.cost);
+    if (waiting_size <= pool.limit / 2) continue;
+    record_probe("controller.stalled_request_returned");
+    pool.stalled_volumes[request->header.volume_id] = tick_ + kStalledVolumeTickCount;
+    handler_.return_request(*request);
+  }
+}
+
+}  // namespace symblock

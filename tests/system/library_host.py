@@ -44,11 +44,11 @@ class Host:
 
     DEPTH = 32
 
-    def __init__(self, library, config_path):
+    def __init__(self, library, config_path, depth=DEPTH):
         self.library = library
         self.cluster = open_handle(library.symblock_open_cluster, os.fsencode(config_path))
         self.volume = open_handle(library.symblock_open_volume, self.cluster, b"disk")
-        self.queue = open_handle(library.symblock_open_queue, self.cluster, self.DEPTH)
+        self.queue = open_handle(library.symblock_open_queue, self.cluster, depth)
 
     def close(self):
         call_function(self.library.symblock_close_queue, self.queue)

@@ -103,7 +103,7 @@ RequestExecutor::Outcome RequestExecutor::execute_request(Request& request) {
   auto reservation = std::move(reservation_);
   if (outcome == Outcome::kHandled) return outcome;
   if (request.part.is_speculative != 0 ||
-      (outcome == Outcome::kNeedsEvent && home_.shard.admission.must_return_part(request))) {
+      (outcome != Outcome::kNeedsSpace && home_.shard.admission.must_return_part(request))) {
     return finish_request(request, IoStatus::kRetry);
   }
   request.retain_payload();

@@ -56,6 +56,8 @@ Reservation make_reservation(const IoRequest& header, bool is_host, bool is_part
   if (is_part) {
     // An intent has one part at a time, so IntentBudget bounds those without a payload.
     memory_class = header.operation == IoOperation::kWrite ? kPart : kNone;
+  } else if (header.operation == IoOperation::kListExtents) {
+    memory_class = kNone;  // ListingQueue has its own bound, and reads must not wait behind it.
   } else if (header.operation == IoOperation::kFlush) {
     memory_class = kFlush;
   } else if (!is_host) {
@@ -66,14 +68,10 @@ Reservation make_reservation(const IoRequest& header, bool is_host, bool is_part
   return {MemoryBudget::get_request_size(memory_class, cost), memory_class};
 }
 
-// A frame that is too large for its header counts as a write of its whole size.
-Reservation make_frame_reservation(IoRequest header, bool is_host, MessageType type,
-                                   size_t body_size) {
-  if (header.operation != IoOperation::kWrite ||
-      body_size > size_t{header.length} + header.length / kSectorSize + kSectorSize) {
-    header = {.length = static_cast<uint32_t>(body_size), .operation = IoOperation::kWrite};
-  }
-  return make_reservation(header, is_host, type == MessageType::kPartRequest);
+// Whether the frame has no more than the write's data, its checksums and the headers.
+bool is_write_frame(const IoRequest& header, size_t body_size) {
+  return header.operation == IoOperation::kWrite &&
+         body_size <= size_t{header.length} + header.length / kSectorSize + kSectorSize;
 }
 
 int64_t get_microseconds(const Reactor& reactor) {
@@ -113,16 +111,29 @@ ReplyTarget RequestAdmission::make_reply_target(const Channel& channel,
           .volume_id = header.volume_id};
 }
 
-// The header may be damaged, so it decides nothing final. A damaged tag closes the connection.
+bool RequestAdmission::has_write_grant(const Channel& channel, const FrameHeader& frame,
+                                       const IoRequest& header) const {
+  const AccessTable& access = context_.router.get_access_table();
+  const HostId host_id = channel.get_peer().host_id;
+  return host_id == 0 || !is_rule_enabled("check_before_charge") ||
+         (access.is_session_of(header.session_id, host_id) &&
+          access.check_request(header.session_id, header.volume_id, true, frame.map_version,
+                               header.open_version) == IoStatus::kOk);
+}
+
+// The header may be damaged or of a newer map, so it decides nothing final: the host learns of an
+// error when it asks for a reservation. A damaged tag closes the connection.
 bool RequestAdmission::accept_large_request(Channel& channel, const FrameHeader& frame,
                                             const IoRequest& header) {
   const Requester& requester = get_or_add_requester(channel);
   MemoryAccount& account = *requester.account;
   const Reservation reservation =
-      make_frame_reservation(header, requester.is_host, frame.type, frame.body_size);
-  if (((header.flags & kIoHasReservation) != 0 &&
-       budget_.try_take_memory(account, reservation, MemoryBudget::kReserved)) ||
-      budget_.can_admit(account, reservation, header.volume_id)) {
+      make_reservation(header, requester.is_host, frame.type == MessageType::kPartRequest);
+  if (is_write_frame(header, frame.body_size) &&
+      (((header.flags & kIoHasReservation) != 0 &&
+        budget_.try_take_memory(account, reservation, MemoryBudget::kReserved)) ||
+       ((!requester.is_host || has_write_grant(channel, frame, header)) &&
+        budget_.can_admit(account, reservation, header.volume_id)))) {
     budget_.add_memory(account, reservation.memory_class, MemoryBudget::kInput, reservation.size);
     return true;
   }
@@ -142,7 +153,7 @@ RequestArrival RequestAdmission::receive_request(Channel& channel, const Message
   if (message.body.size() > kMaxUnreservedBodySize) {
     has_memory = budget_.try_take_memory(
         account,
-        make_frame_reservation(header, requester.is_host, message.type, message.body.size()),
+        make_reservation(header, requester.is_host, message.type == MessageType::kPartRequest),
         MemoryBudget::kInput);
   } else if (claims_reservation) [[unlikely]] {
     has_memory = budget_.try_take_memory(account, make_reservation(header, true, false),

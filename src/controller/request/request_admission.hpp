@@ -86,6 +86,8 @@ class RequestAdmission final : private MemoryBudgetHandler {
   Requester& get_or_add_requester(Channel& channel);
   [[nodiscard]] ReplyTarget make_reply_target(const Channel& channel,
                                               const IoRequest& header) const;
+  [[nodiscard]] bool has_write_grant(const Channel& channel, const FrameHeader& frame,
+                                     const IoRequest& header) const;
   [[nodiscard]] IoStatus check_request(const Request& request) const;
   void charge_credits(Requester& requester, const ReplyTarget& reply, const IoRequest& header);
   void send_reservation(const ReplyTarget& target, const Reservation& reservation);

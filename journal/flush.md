@@ -6,6 +6,8 @@ every volume in the slice. With FUA in common use, that would have put disk late
 
 ## Who fans a flush out
 
+[flush-collapse.md](flush-collapse.md) has since replaced the barriers and the choice of the coordinator.
+
 | Option | Outcome |
 |---|---|
 | The client asks every shard | Not built. It needs coverage tracking, forwarding for unreachable shards and a connection to every shard in each host. |

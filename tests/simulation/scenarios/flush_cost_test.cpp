@@ -143,13 +143,15 @@ TEST_P(FlushCostTest, DoesNotGrowWithSlicesOrVolumes) {
   // A request, a step at the receiver and a reply for each controller, and a request for each of 3
   // pool nodes. The rest is for the volume's one dirty block, and for slices that change meanwhile.
   constexpr double kMaxStepCount = 2 * (3 * kFlushCostControllerCount + 3);
+  // In a takeover, chance decides whether a flush crosses another map version, and is repeated.
+  const double tolerance = GetParam() == FlushCondition::kTakeover ? 2 : 1.25;
   const FlushCost base = measure_flush_cost({GetParam()});
   const FlushCost with_slices = measure_flush_cost({GetParam(), 512});
   const FlushCost with_volumes = measure_flush_cost({GetParam(), 16, 256});
   for (const FlushCost& cost : {base, with_slices, with_volumes}) {
     EXPECT_GT(cost.step_count, kFlushCostControllerCount);
-    EXPECT_LE(cost.step_count, std::min(kMaxStepCount, 1.25 * base.step_count));
-    EXPECT_LE(cost.message_count, 1.5 * base.message_count);
+    EXPECT_LE(cost.step_count, std::min(kMaxStepCount, tolerance * base.step_count));
+    EXPECT_LE(cost.message_count, (tolerance + 0.25) * base.message_count);
     EXPECT_LE(cost.slice_visit_count, 2);
   }
   EXPECT_LE(with_volumes.message_count, base.message_count);

@@ -8,6 +8,7 @@ AdminOperationTraits get_operation_traits(AdminOperation operation) {
   using enum Fencing;
   using enum Freshness;
   // Without a default label, the compiler demands a row for each new operation.
+  // NOLINTBEGIN(bugprone-branch-clone): one row per operation.
   // clang-format off
   switch (operation) {
     case kFetchMap:            return {"", kAnyHost, kUnfenced, kUnchecked};
@@ -48,6 +49,7 @@ AdminOperationTraits get_operation_traits(AdminOperation operation) {
     case kPinVolume:           return {"volume attach", kAnyHost, kUnfenced, kUnchecked};
   }
   // clang-format on
+  // NOLINTEND(bugprone-branch-clone)
   return {};
 }
 

@@ -62,8 +62,7 @@ enum class AdminOperation : uint8_t {
   kOpenSessions = 3,
   // ids, and every session of host_name whose owner is `name`. Returns once no write of theirs can
   // take effect. With a name or without ids, that covers all closed sessions of host_name, or of
-  // everyone if it is empty. With awaited_volume_id, it covers exactly all closed sessions' writes
-  // to that volume, and with returns_at_commit none. names are for the audit log.
+  // everyone if it is empty. With returns_at_commit it does not wait. names are for the audit log.
   kCloseSessions = 4,
   // ids. AdminClient sends it for the sessions that it opened.
   kRenewSessions = 5,
@@ -139,7 +138,6 @@ struct AdminRequest {
   std::vector<OpenVolume> open_volumes;
   OpenVolumeKey last_open_volume;
   MapVersion seal_version = 0;
-  VolumeId awaited_volume_id = 0;
   bool returns_at_commit = false;
   bool detaches_clients = false;  // The option --detach.
 };

@@ -62,11 +62,9 @@ bool FenceTracker::is_in_scope(const AdminRequest& request, const RevokedWrite& 
       request.operation == AdminOperation::kSetVolumePolicy) {
     return request.ids.empty() || has_id(write.volume_id);
   }
-  if (request.operation == AdminOperation::kCloseSessions) {
-    if (request.awaited_volume_id != 0) return write.volume_id == request.awaited_volume_id;
-    if (request.name.empty() && !request.ids.empty()) {
-      return write.session_id == 0 || has_id(write.session_id);
-    }
+  if (request.operation == AdminOperation::kCloseSessions && request.name.empty() &&
+      !request.ids.empty()) {
+    return write.session_id == 0 || has_id(write.session_id);
   }
   return request.host_name.empty() || may_belong_to_host(write.session_id, request.host_name);
 }

@@ -41,7 +41,6 @@ Result<void> HostRequestFilter::admit_request(const ClusterMap& map, const Ident
              .host_name = host.name,
              .attachments = std::move(request.attachments),
              .library_id = request.library_id,
-             .awaited_volume_id = request.awaited_volume_id,
              .returns_at_commit = request.returns_at_commit};
   if (operation == AdminOperation::kRenewSessions && request.ids.empty()) return {};
   const bool closes_session =

@@ -50,24 +50,14 @@ Json describe_marks(const MarkList& marks) {
   return rows;
 }
 
-// New connections wait for the writes of an interrupted attachment, so they must be final first.
 void erase_marks(ClusterConnection& connection, MarkList& marks) {
   if (marks.empty()) return;
-  const MapPointer map = connection.get_map();
   AdminRequest request{.operation = AdminOperation::kDetachClients};
-  std::set<VolumeId> volume_ids;
   for (const InterruptionMark& mark : marks) {
     request.ids.push_back(mark.id);
     if (request.names.empty() || request.names.back() != mark.export_name) {
       request.names.push_back(mark.export_name);
     }
-    const Attachment* attachment = map->find_attachment(mark.id);
-    if (attachment != nullptr && attachment->is_writable && !attachment->is_dropped) {
-      volume_ids.insert(mark.volume_id);
-    }
-  }
-  for (const VolumeId id : volume_ids) {
-    connection.apply_change({.operation = AdminOperation::kCloseSessions, .awaited_volume_id = id});
   }
   connection.apply_change(request);
   for (InterruptionMark& mark : marks) mark.is_erased = true;

@@ -70,22 +70,22 @@ void add_attachments(MapEditor& editor, const Session& session,
 
 // Marks with equal keys refuse the same clients, and differ only in their open version.
 auto get_merge_key(const Attachment& mark) {
-  return std::tuple(mark.volume_id, mark.host_id, mark.export_name, mark.is_writable,
-                    mark.is_dropped, mark.protocol, mark.host_deletion_version);
+  return std::tuple(mark.volume_id, mark.host_id, mark.export_name, mark.is_writable, mark.protocol,
+                    mark.host_deletion_version);
 }
 
 // Each of `ended` has just been interrupted, and absorbs the older marks with its key.
-void merge_marks(MapEditor& editor, std::vector<Attachment> ended) {
+void merge_marks(MapEditor& editor, std::span<const Attachment> ended) {
   if (ended.empty()) return;
   std::vector<AttachmentId> erased_ids;
   std::set<VolumeId> volume_ids;
   std::map<decltype(get_merge_key({})), Attachment> marks;
-  for (Attachment& attachment : ended) {
+  for (const Attachment& attachment : ended) {
     volume_ids.insert(attachment.volume_id);
     if (is_pinned(attachment)) {
       erased_ids.push_back(attachment.id);
     } else {
-      marks.try_emplace(get_merge_key(attachment), std::move(attachment));
+      marks.try_emplace(get_merge_key(attachment), attachment);
     }
   }
   const ClusterMap& map = editor.get_map();
@@ -273,7 +273,7 @@ Result<void> update_attachments(MapEditor& editor, SessionId session_id,
     ended.emplace_back(*map.find_attachment(id)).is_dropped = true;
     editor.put_attachment(ended.back());
   }
-  merge_marks(editor, std::move(ended));
+  merge_marks(editor, ended);
   return {};
 }
 
@@ -285,7 +285,7 @@ void interrupt_attachments(MapEditor& editor, std::span<const SessionId> session
       ended.push_back(attachment);
     }
   }
-  merge_marks(editor, std::move(ended));
+  merge_marks(editor, ended);
 }
 
 void erase_attachments(MapEditor& editor, std::span<const AttachmentId> ids) {

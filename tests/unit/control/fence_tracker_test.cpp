@@ -51,10 +51,6 @@ TEST_F(FenceTrackerTest, RequestWaitsExactlyForTheWritesInItsScope) {
   EXPECT_TRUE(has_taken_effect({.operation = kFenceHost, .host_name = "second"}));
   EXPECT_FALSE(has_taken_effect({.operation = kCloseSessions, .ids = {first_id}}));
   EXPECT_TRUE(has_taken_effect({.operation = kCloseSessions, .ids = {second_id}}));
-  EXPECT_FALSE(has_taken_effect(
-      {.operation = kCloseSessions, .host_name = "second", .awaited_volume_id = 1}));
-  EXPECT_TRUE(has_taken_effect(
-      {.operation = kCloseSessions, .host_name = "first", .awaited_volume_id = 2}));
   EXPECT_FALSE(has_taken_effect({.operation = kCloseSessions}));
   report_writes({});
   EXPECT_TRUE(has_taken_effect({.operation = kCloseSessions}));

@@ -139,7 +139,8 @@ TEST_F(AttachmentTest, MarksMergeIntoTheLastOneWithTheOldestVersion) {
   for (AttachmentId id = 100; id < 200; ++id) {
     EXPECT_EQ(apply_update({.opened = {make_attachment(id)}, .interrupted_ids = {id}}), 0);
   }
-  EXPECT_EQ(get_map().attachments->size(), 2U);
+  ASSERT_EQ(get_map().attachments->size(), 1U);
+  EXPECT_EQ(get_open_version(get_map().attachments->begin()->second), first_version);
   EXPECT_TRUE(get_map().attachments->contains(199));
 }
 

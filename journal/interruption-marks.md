@@ -36,6 +36,8 @@ Only the last two were built.
 - **A superseded connection gets `EPERM`, and stays open.** After a close, QEMU would reconnect, become the newest writer and repeat the write.
   The flag is on the older attachment, so it outlasts the newer connection. The newer one's first write waits until its client library has adopted that map version,
   which the write then takes to the home, and the home's challenge to the older server. Without an older connection it needs no map change.
+- **A front end handles a challenge only after adopting its map version.** That was assumed at first, but clients answered challenges at once, to save a round trip after a takeover.
+  The superseded connection's server then confirmed by its old map, and the delayed write replaced the later one in 3 of 12 runs on real processes. The library still answers at once.
 - **`volume attach` commits a map version,** or two calls on an idle cluster would print one name for two clients. Concurrent calls can still share a version.
 
 A mark of a client that has reconnected and sent `DISC` stays: its two connections may have been two clients. Two expected failures asked for its release.

@@ -151,8 +151,14 @@ void Router::handle_map(const ClusterMap* previous) {
 // often, as it does after a takeover, waiting for each version would add a round trip to most
 // requests.
 bool Router::is_independent_of_map(const Message& message) const {
-  if (message.type == MessageType::kWriteChallenge) return true;
   ByteSpan body = message.body;
+  if (message.type == MessageType::kWriteChallenge) {
+    // The home's map version may have ended a front end's writer, which then must not confirm.
+    const auto challenge = consume_value<WriteChallenge>(body);
+    const ClientOperation* write = challenge ? find_operation(challenge->tag) : nullptr;
+    return write == nullptr || write->request->writer == nullptr ||
+           !is_rule_enabled("client.challenge_awaits_map");
+  }
   const auto reply = consume_value<IoReply>(body);
   return message.type == MessageType::kIoReply && reply && reply->status == IoStatus::kOk &&
          reply->tag != kPing.tag;

@@ -9,6 +9,7 @@ import time
 import nbd
 import pytest
 
+from harness import wait_until
 from host_agent import run_agent
 from library_host import LIBRARY_PATH, Host, expect_error
 from volume_data import BLOCK_SIZE, LONG_FAILURE_TIMEOUT, MIB, assert_contents, create_filled_volume
@@ -29,6 +30,9 @@ def test_handles_from_before_a_revocation_cannot_use_a_later_grant(cluster, libr
             old_host.trim(0, BLOCK_SIZE)
         assert old_host.read(0, MIB) == data
         old_host.close()
+        old_connection.shutdown()
+        wait_until(lambda: not cluster.run_query("volume", "show", "disk")["attached_hosts"],
+                   "the old connection to end")
 
         connection = nbd.NBD()
         connection.connect_uri(get_uri("disk"))

@@ -1,0 +1,1 @@
+add_symblock_test(frontend symblock_frontend symblock_fake_cluster)

@@ -139,6 +139,16 @@ void move_all_homes(Scenario& scenario, ShardId target) {
   }
 }
 
+// Host 0 is isolated with the former home. Its flush must not succeed for the write of host 1.
+void flush_after_successors_write(Scenario& scenario) {
+  scenario.wait_until("the slice has a mirror",
+                      [&] { return scenario.get_slice().mirror.has_value(); });
+  scenario.write(1);
+  scenario.submit_flush(0);
+  scenario.run_for(5 * kFailureTimeout);
+  scenario.lose_all_caches();
+}
+
 // By its own map the isolated controller is the home of every slice, and needs no other's reply.
 TEST(Flush, IsolatedHomeDoesNotAnswerForItsSuccessorsWrites) {
   run_scenario("confirm_flushes", [](Scenario& scenario) {
@@ -148,12 +158,7 @@ TEST(Flush, IsolatedHomeDoesNotAnswerForItsSuccessorsWrites) {
     scenario.flush(0);
     scenario.cut_off({home.get_host(), "host-1"});
     scenario.wait_for_eviction(home);
-    scenario.wait_until("the slice has a mirror",
-                        [&] { return scenario.get_slice().mirror.has_value(); });
-    scenario.write(1);
-    scenario.submit_flush(0);
-    scenario.run_for(5 * kFailureTimeout);
-    scenario.lose_all_caches();
+    flush_after_successors_write(scenario);
   });
 }
 
@@ -175,12 +180,7 @@ TEST(Flush, IsolatedHomeWithoutMirrorsDoesNotAnswerForItsSuccessorsWrites) {
     scenario.cut_off({home.get_host(), "host-1"});
     scenario.start_all();
     scenario.wait_for_eviction(home);
-    scenario.wait_until("the slice has a mirror",
-                        [&] { return scenario.get_slice().mirror.has_value(); });
-    scenario.write(1);
-    scenario.submit_flush(0);
-    scenario.run_for(5 * kFailureTimeout);
-    scenario.lose_all_caches();
+    flush_after_successors_write(scenario);
   });
 }
 
@@ -208,12 +208,7 @@ TEST(Flush, IsolatedPairDoesNotAnswerForTheWritesOfItsSyncingCopy) {
     scenario.propose(make_in_sync_transition(slice.first_key, slice.epoch));
     scenario.wait_for_eviction(home);
     scenario.wait_for_eviction(mirror);
-    scenario.wait_until("the slice has a mirror",
-                        [&] { return scenario.get_slice().mirror.has_value(); });
-    scenario.write(1);
-    scenario.submit_flush(0);
-    scenario.run_for(5 * kFailureTimeout);
-    scenario.lose_all_caches();
+    flush_after_successors_write(scenario);
   };
   run_scenario("syncing_copy_confirms_flushes", script, make_six_controller_options());
 }

@@ -203,6 +203,22 @@ TEST(Admission, WriteThatNeedsAllMemoryIsNotOvertakenForEver) {
                          "script: expected the large write within 400 ms");
 }
 
+// Each write has parts in the extents in which the next two start, and one part fills a shard.
+TEST(Admission, PartsThatWaitForALockLeaveMemoryToItsHolder) {
+  ClusterOptions options = make_admission_options(6);
+  options.controller_count = 2;
+  options.shard_cache_size = size_t{64} << 20;
+  options.controller.memory_divisor = 4096;
+  const auto script = [](Scenario& scenario) {
+    for (size_t index = 0; index < 6; ++index) {
+      scenario.submit(index, RequestType::kWrite, index * kBlocksPerExtent + kBlock,
+                      kBlocksPerExtent + 3);
+    }
+    scenario.finish_scenario();
+  };
+  run_scenario("return_waiting_parts", script, options, RuleKind::kLiveness);
+}
+
 // A host that reads at 4 MiB/s asks for more than the bound.
 TEST(Admission, SlowHostLeavesMemoryToOthers) {
   ClusterOptions options = make_admission_options(2);

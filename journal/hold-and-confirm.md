@@ -32,3 +32,16 @@ A model checker explored the rules first, with two or three writes and 3.6 milli
 - *Silent clients.* A front end repeats a refused write only after its next successful probe. Otherwise an unreachable client delays others by ever longer timeouts.
 
 **Measurements.** The killed writer now replaces no write in 20 trials, in each of two runs.
+
+`vireo` with 100 hosts, 300 volumes and `data_cache_ratio = 0.1`, on 8 controllers of 256 MiB. The cluster and the load shared four cores of a busy machine, so the rates
+are only indicative. Each figure is one run of 8 s. The new build also has this release's other changes to flushes.
+
+| | 0.3.0 | Hold and confirm |
+|---|---|---|
+| Refusals or challenges per write, at 3,000 ops/s | 0.077, 0.079 | 0.088, 0.082 |
+| The same at saturation | 0.33, 0.33 | 0.34, 0.33 |
+| Requests that were sent again, at saturation | 74,756, 67,499 | 1,035, 1,278 |
+| Rate at saturation, ops/s | 40,100, 36,100 | 45,000, 47,900 |
+| Longest request at saturation, ms | 606, 705 | 425, 383 |
+
+No challenge timed out. With 4 controllers at 3,000 ops/s, a controller's kill stalled requests for 59 ms, and the history of 52,097 operations had no violation.

@@ -150,12 +150,18 @@ class Client::Implementation final : private RouterHandler, private CompletionHa
     ClientOperation& operation = allocate_operation(request);
     plan_operation(request, request.progress.issued_length, operation);
     request.progress.issued_length += operation.length;
-    if (!operation.is_mutation() || try_assign_id(operation)) {
-      router_.dispatch(operation);
-    } else {
-      record_probe("client.request_id_window_full");
-      unnumbered_[request.volume.id].push_back(operation);
-    }
+    if (operation.is_mutation()) return dispatch_write(operation);
+    router_.dispatch(operation);
+  }
+
+  void dispatch_write(ClientOperation& operation) override {
+    if (try_assign_id(operation)) return router_.dispatch(operation);
+    record_probe("client.request_id_window_full");
+    unnumbered_[operation.request->volume.id].push_back(operation);
+  }
+
+  void release_write_id(ClientOperation& operation) override {
+    release_id(std::exchange(operation.request_id, 0), operation.request->volume.id);
   }
 
   bool try_assign_id(ClientOperation& operation) {

@@ -29,6 +29,10 @@ class RouterHandler {
                             const std::byte* payload) = 0;
   // Shortens a read or a query to `length`, and returns a new operation for the remainder.
   virtual ClientOperation& split_operation(ClientOperation& operation, uint32_t length) = 0;
+  // Takes back the request ID of a write that no attempt has applied, or can apply.
+  virtual void release_write_id(ClientOperation& operation) = 0;
+  // Dispatches such a write once it has a new ID.
+  virtual void dispatch_write(ClientOperation& operation) = 0;
   // The router has dropped every operation, and takes no more.
   virtual void handle_session_close() = 0;
 };

@@ -51,7 +51,13 @@ bool Router::handle_challenge(Channel& channel, ByteSpan body) {
   if (operation != nullptr) shard_times_[get_shard_key(operation->home)] = challenge->time;
   Writer* writer = operation != nullptr ? operation->request->writer : nullptr;
   if (writer != nullptr && is_rule_enabled("confirm_per_writer")) {
-    writer->add_challenge(*challenge);
+    // A silent writer's backlog would hold its flow's credit for one timeout after another.
+    if (writer->unconfirmed_writes_.empty() ||
+        !is_rule_enabled("deny_challenges_of_silent_writer")) {
+      writer->add_challenge(*challenge);
+    } else {
+      answer_challenge(*challenge, /*is_writer_running=*/false);
+    }
   } else {
     answer_challenge(*challenge, operation != nullptr);
   }
@@ -75,12 +81,17 @@ void Router::repeat_unconfirmed_write(ClientOperation& operation) {
   Writer* writer = operation.request->writer;
   if (writer != nullptr && writer->has_challenges() && is_rule_enabled("await_silent_writer")) {
     writer->unconfirmed_writes_.push_back(&operation);
+    // Its ID would stop the window of the session's other writers.
+    if (!operation.has_unknown_outcome && is_rule_enabled("release_id_of_unconfirmed_write")) {
+      handler_.release_write_id(operation);
+    }
   } else {
     route_operation(operation);
   }
 }
 
 void Router::resume_write(ClientOperation& operation) {
+  if (operation.request_id == 0) return handler_.dispatch_write(operation);
   start_timer();
   route_operation(operation);
 }

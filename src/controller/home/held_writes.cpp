@@ -61,7 +61,6 @@ HeldWrite& HeldWrites::add_request(Request& request, const BlockRange& range) {
     write.get_neighbors(block).previous = previous;
     previous->get_neighbors(block).next = &write;
     ++write.queued_block_count_;
-    if (previous->challenge_) previous->challenge_->start_timeout();
   }
   return write;
 }
@@ -71,8 +70,6 @@ void HeldWrites::add_write(Request& request, bool needs_challenge) {
   if (!needs_challenge) return;
   write.challenge_.emplace(home_.shard, request,
                            [this, &write](Challenge::State) { wake_write(write); });
-  // A forwarded write takes its forwarder's budget, and a leader delays its followers.
-  if (request.header.hop_count != 0) write.challenge_->start_timeout();
 }
 
 void HeldWrites::add_lock_request(Request& request, const BlockRange& range) {
@@ -124,9 +121,7 @@ void HeldWrites::suspend_request(Request& request) {
   request.retain_payload();
   write.is_suspended_ = true;
   waiting_requests_.push_back(request);
-  if (write.has_failed()) return wake_write(write);
-  // Other writes may need that space.
-  if (request.reservation && write.challenge_) write.challenge_->start_timeout();
+  if (write.has_failed()) wake_write(write);
 }
 
 void HeldWrites::wake_write(HeldWrite& write) {

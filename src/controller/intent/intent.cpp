@@ -193,11 +193,9 @@ bool Intent::check_own_lock() {
   return true;
 }
 
-// Requests in other homes may be waiting for the locks, so the timeout always runs.
 void Intent::send_challenge() {
   challenge_.emplace(home_.shard, *request_,
                      [&home = home_](Challenge::State) { home.schedule_full_run(); });
-  challenge_->start_timeout();
 }
 
 // With all blocks locked, every write that this one replaces was submitted before the challenge.

@@ -19,12 +19,17 @@ Challenge::Challenge(ShardContext& context, const Request& request, Callback cal
                 std::move(callback)) {
   record_probe("controller.write_challenged");
   ++context.metrics.challenge_count;
+  if (state_ != State::kPending || !is_rule_enabled("time_out_challenges")) return;
+  uint32_t exponent = 0;
   if (is_rule_enabled("double_challenge_timeout")) {
-    timeout_exponent_ = std::min(request.header.timeout_count, ChallengeTable::kMaxTimeoutCount);
+    exponent = std::min(request.header.timeout_count, ChallengeTable::kMaxTimeoutCount);
   }
   if (get_work_class(request.payload.size() / kBlockSize) == WorkClass::kBulk) {
-    timeout_exponent_ += ChallengeTable::kBulkTimeoutExponent;
+    exponent += ChallengeTable::kBulkTimeoutExponent;
   }
+  ChallengeTable& table = context.challenges;
+  expiry_tick_ = table.tick_ + (kChallengeTimeoutTickCount << exponent);
+  table.timeouts_.at(exponent).push_back(*this);
 }
 
 Challenge::Challenge(ShardContext& context, const ReplyTarget& target, ShardTime time,
@@ -40,16 +45,6 @@ Challenge::Challenge(ShardContext& context, const ReplyTarget& target, ShardTime
   context.challenges.challenges_.insert(*this);
   context.admission.get_channel(target).send(MessageType::kWriteChallenge,
                                              WriteChallenge{target.tag, time});
-}
-
-void Challenge::start_timeout() {
-  if (state_ != State::kPending || timeout_hook_.is_linked() ||
-      !is_rule_enabled("time_out_challenges")) {
-    return;
-  }
-  ChallengeTable& table = context_.challenges;
-  expiry_tick_ = table.tick_ + (kChallengeTimeoutTickCount << timeout_exponent_);
-  table.timeouts_.at(timeout_exponent_).push_back(*this);
 }
 
 void Challenge::finish(State state) {

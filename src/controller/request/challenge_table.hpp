@@ -28,14 +28,12 @@ class Challenge {
   // challenge.
   using Callback = std::function<void(State state)>;
 
-  // For a request that this shard executes. It has no timeout until start_timeout.
+  // For a request that this shard executes.
   Challenge(ShardContext& context, const Request& request, Callback callback);
-  // Relays the home's challenge of a forwarded request.
+  // Relays the home's challenge of a forwarded request, and has no timeout of its own.
   Challenge(ShardContext& context, const ReplyTarget& target, ShardTime time, Callback callback);
 
   [[nodiscard]] State get_state() const { return state_; }
-  // Has no effect if the timeout is running already, or the challenge has been answered.
-  void start_timeout();
 
  private:
   friend class ChallengeTable;
@@ -48,7 +46,6 @@ class Challenge {
   const ShardTime time_;
   Callback callback_;
   State state_ = State::kPending;
-  uint32_t timeout_exponent_ = 0;
   uint64_t expiry_tick_ = 0;
   boost::intrusive::set_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>
       key_hook_;

@@ -32,7 +32,7 @@ TEST(HeldWrite, SoleWriterIsChallengedOnlyWithoutEvidence) {
     ScriptedWriter writer(scenario, 0);
     const RequestPointer write = writer.submit_held_write(writer.make_write());
     scenario.read(1);
-    scenario.run_for(1s);
+    scenario.run_for(200ms);
     Scenario::require(!write->is_complete && count_timeouts() == 0, "a write that is still held");
     writer.confirm();
     scenario.wait_for(write);
@@ -124,7 +124,7 @@ TEST(HeldWrite, NewEpochVoidsItsConfirmation) {
     scenario.swap_slice();
     scenario.run_for(kShortDelay);
     silent_writer.end();
-    scenario.run_for(1s);
+    scenario.run_for(200ms);
     Scenario::require(!write->is_complete, "a second challenge");
     writer.confirm();
     scenario.wait_for(write);
@@ -282,6 +282,27 @@ TEST(ChallengeTimeout, SilentWriterDelaysOthersOnce) {
       scenario.finish_scenario();
     };
     run_scenario(rule, script, make_slow_write_options(), RuleKind::kLiveness);
+  }
+}
+
+TEST(ChallengeTimeout, SilentWriterKeepsNeitherTheCreditNorTheRequestIdsOfItsSession) {
+  ClusterOptions options = make_slow_write_options();
+  options.client.max_credit = kInitialCredit;
+  options.client.request_id_window = 128;
+  for (const std::string_view rule : {"time_out_challenges", "deny_challenges_of_silent_writer",
+                                      "release_id_of_unconfirmed_write"}) {
+    const auto script = [](Scenario& scenario) {
+      ScriptedWriter writer(scenario, 0);
+      for (uint64_t block = 0; block < 64; ++block) writer.submit_write(block);
+      scenario.run_for(kShortDelay);
+      for (int count = 0; count < 200; ++count) {
+        require_completion(scenario, scenario.submit(0, kWrite), 500ms);
+      }
+      writer.answer_probes([] { return 0ms; });
+      writer.confirm();
+      scenario.finish_scenario();
+    };
+    run_scenario(rule, script, options, RuleKind::kLiveness);
   }
 }
 

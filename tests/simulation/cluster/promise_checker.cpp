@@ -353,7 +353,7 @@ bool PromiseChecker::is_error_justified(const HostRequest& request) const {
     case EACCES:
       return request.may_be_denied;
     case ECANCELED:
-      return request.writer != nullptr;
+      return request.has_ended_writer;
     case ESHUTDOWN:
       return closed_sessions_.contains(request.session_id);
     case ENOSPC:

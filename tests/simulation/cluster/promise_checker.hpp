@@ -19,6 +19,7 @@ struct HostRequest : BlockRequest {
   SessionId session_id = 0;
   MapVersion host_map_version = 0;  // At the invocation.
   bool may_be_denied = false;       // Whether the host may lack a grant for it.
+  bool has_ended_writer = false;    // ECANCELED is a correct answer.
   std::function<void(const HostRequest&)> callback;
 
   history::EventTime invocation_time = 0;

@@ -248,6 +248,9 @@ TEST(LibraryRestart, LockOfTheSameProcessCausesNoRefusal) {
       start_library(scenario, host_index, 1);
       scenario.write(host_index, kBlock, 2);
     }
+    scenario.write(1, kNextBlock);  // Gets the shard_time of the second home.
+    const uint64_t& challenge_count = test_hooks.probe_counts["controller.write_challenged"];
+    const uint64_t initial_challenge_count = challenge_count;
     FrameTrap& trap = scenario.add_trap(
         match_frames(MessageType::kPartRequest, {}, scenario.get_home(kNextBlock).get_host()));
     scenario.submit(0, kWrite, kBlock, 2);
@@ -255,10 +258,14 @@ TEST(LibraryRestart, LockOfTheSameProcessCausesNoRefusal) {
     const uint64_t& refusal_count = test_hooks.probe_counts["client.write_unconfirmed"];
     const uint64_t initial_count = refusal_count;
     scenario.submit(1, kWrite, kBlock, 2);
+    scenario.submit(1, kWrite, kBlock);
     scenario.run_for(kShortDelay);
     scenario.release_trap(trap);
     scenario.wait_for_requests();
+    scenario.write(1, kNextBlock);
     Scenario::require(refusal_count == initial_count, "no refusal");
+    Scenario::require(challenge_count == initial_challenge_count + 2,
+                      "challenges only of the two writes across slices");
     scenario.finish_scenario();
   });
 }
@@ -302,6 +309,15 @@ TEST(LibraryRestart, RacingWriteDoesNotReplaceThatOfANewSession) {
   }
 }
 
+TEST(LibraryRestart, RacingWriteDoesNotReplaceThatOfANewSessionWithEvidence) {
+  run_scenario("queue_behind_held_writes", [](Scenario& scenario) {
+    FrameTrap& trap = delay_racing_write(scenario, kBlock, kUncoveredBlockCount);
+    start_library(scenario, 1);
+    scenario.read(1);  // Gets the home's shard_time.
+    write_after_process_end(scenario, trap);
+  });
+}
+
 TEST(LibraryRestart, RacingWriteDoesNotReplaceThatOfAnOlderSession) {
   const auto script = [](Scenario& scenario) {
     write_after_process_end(scenario, delay_racing_write(scenario, kBlock));
@@ -317,7 +333,7 @@ TEST(LibraryRestart, RacingWriteDoesNotReplaceThatOfAnOlderSessionToSomeOfItsBlo
 }
 
 TEST(LibraryRestart, WriteThatMetTwoMovesDoesNotReplaceThatOfAnOlderSession) {
-  const auto script = [](Scenario& scenario) {
+  const auto script = [](bool has_evidence, Scenario& scenario) {
     scenario.write(0);
     submit_write_up_to(scenario, kBlock, kUncoveredBlockCount);
     FrameTrap* trap = &add_write_message_trap(scenario);
@@ -333,9 +349,12 @@ TEST(LibraryRestart, WriteThatMetTwoMovesDoesNotReplaceThatOfAnOlderSession) {
       scenario.run_for(kShortDelay);
       scenario.wait_for_trap(*trap);
     }
+    if (has_evidence) scenario.read(1);
     write_after_process_end(scenario, *trap);
   };
-  run_scenario({}, script, make_slow_write_options());
+  run_scenario({}, std::bind_front(script, false), make_slow_write_options());
+  run_scenario("queue_behind_held_writes", std::bind_front(script, true),
+               make_slow_write_options());
 }
 
 TEST(LibraryRestart, RacingWriteWithASlowRoundTripIsSentOnce) {

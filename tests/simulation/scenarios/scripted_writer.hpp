@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <functional>
 #include <optional>
+#include <vector>
 
 #include "client/writer.hpp"
 #include "simulation/scenarios/scenario.hpp"
@@ -26,6 +27,8 @@ class ScriptedWriter final : private Writer::Handler {
     RequestPointer request =
         make_request(type, scenario_.volume, block * kBlockSize, block_count * kBlockSize);
     request->writer = &writer_;
+    request->has_ended_writer = has_ended_;
+    requests_.push_back(request);
     return request;
   }
   RequestPointer submit(const RequestPointer& request) {
@@ -63,6 +66,8 @@ class ScriptedWriter final : private Writer::Handler {
   void answer_probes(std::function<Duration()> get_delay) { get_delay_ = std::move(get_delay); }
   void end() {
     get_delay_ = nullptr;
+    has_ended_ = true;
+    for (const RequestPointer& request : requests_) request->has_ended_writer = true;
     host_.post_task([this] { writer_.end(); });
   }
 
@@ -85,7 +90,9 @@ class ScriptedWriter final : private Writer::Handler {
   SimulatedHost& host_;
   Writer writer_;
   std::function<Duration()> get_delay_;
+  std::vector<RequestPointer> requests_;
   bool is_probing_ = false;
+  bool has_ended_ = false;
 };
 
 // Returns the trap that holds the writer's answer to its challenge in the network.

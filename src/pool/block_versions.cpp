@@ -82,6 +82,17 @@ bool is_allocating_put(const CachedExtent* extent, uint32_t index, WriteVersion 
   return std::ranges::count_if(versions, &BlockEntry::has_data) > previous_count;
 }
 
+bool has_unneeded_versions(const CachedExtent& extent, SnapshotCuts cuts) {
+  const HistoryEntries history = extent.get_history();
+  for (auto entry = history.begin(); entry != history.end(); ++entry) {
+    const bool is_last = entry + 1 == history.end() || entry[1].index != entry->index;
+    const WriteVersion next_version =
+        is_last ? extent.contents.get_entry(entry->index).version : entry[1].version;
+    if (!is_retained(entry->version, next_version, cuts)) return true;
+  }
+  return false;
+}
+
 bool is_collectable_tombstone(const CachedExtent& extent, uint32_t index) {
   return extent.get_history({index, index + 1}).empty() ||
          !is_rule_enabled("pool.keep_tombstone_above_history");

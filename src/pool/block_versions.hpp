@@ -26,6 +26,8 @@ BlockEntry find_snapshot_entry(const CachedExtent* extent, uint32_t index, Snaps
 // Whether a put of `version` would raise the number of stored blocks.
 bool is_allocating_put(const CachedExtent* extent, uint32_t index, WriteVersion version,
                        SnapshotCuts cuts);
+// Whether prune_versions would change any block.
+bool has_unneeded_versions(const CachedExtent& extent, SnapshotCuts cuts);
 // Whether the block has no older entry, which would become the newest without the tombstone.
 bool is_collectable_tombstone(const CachedExtent& extent, uint32_t index);
 // Returns UINT64_MAX if there is none.

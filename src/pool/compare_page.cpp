@@ -20,8 +20,10 @@ bool consume_listed_extent(ByteSpan& input, ComparePage& page) {
   if (size > input.size() || is_auxiliary_block(listing->key.first_block)) return false;
   group.history = load_values<HistoryEntry>(input.first(size)).value_or(group.history);
   input = input.subspan(size);
-  ExpandedExtent newest_entries;
-  for (const BlockRun& run : runs) expand_run(run, newest_entries);
+  ExpandedExtent entries;
+  for (const BlockRun& run : runs) expand_run(run, entries);
+  Extent newest_entries;
+  newest_entries.assign_entries(entries);
   return is_valid_history(group.history, newest_entries);
 }
 

@@ -294,7 +294,11 @@ void ExtentCache::edit_versions(CachedExtent& extent, IndexRange range,
 }
 
 void ExtentCache::prune_history(CachedExtent& extent) {
-  edit_versions(extent, extent.history == nullptr ? IndexRange{0, 0} : IndexRange(), nullptr);
+  if (has_unneeded_versions(extent, get_cuts(extent.key))) {
+    edit_versions(extent, {}, nullptr);
+  } else if (extent.get_history().empty()) {
+    edit_extent(extent, [](const DirectoryEntry& /*entry*/) {});  // May drop the summary.
+  }
   DirectoryEntry& entry = get_entry(extent);
   if (entry.has_summary && map_ != nullptr) {
     edit_summary(extent, entry).record.pruned_version = map_->version;

@@ -72,8 +72,11 @@ struct CachedExtent {
   // are the base of the deferred operations.
   bool needs_map : 1 = false;
 
-  [[nodiscard]] HistoryEntries get_history(IndexRange range = {}) const {
-    return history == nullptr ? HistoryEntries() : select_entries(history->get_entries(), range);
+  [[nodiscard]] HistoryEntries get_history() const {
+    return history == nullptr ? HistoryEntries() : history->get_entries();
+  }
+  [[nodiscard]] HistoryEntries get_history(IndexRange range) const {
+    return select_entries(get_history(), range);
   }
   // Its own page and those of its history.
   [[nodiscard]] uint32_t get_page_count() const {

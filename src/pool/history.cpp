@@ -57,10 +57,10 @@ std::optional<std::vector<HistoryEntry>> decode_history(ByteSpan input, uint64_t
   return entries;
 }
 
-bool is_valid_history(HistoryEntries entries, const ExpandedExtent& newest_entries) {
+bool is_valid_history(HistoryEntries entries, const Extent& newest_entries) {
   const auto is_older = [&](const HistoryEntry& entry) {
     return entry.index < kBlocksPerExtent && entry.version != 0 &&
-           entry.version < newest_entries[entry.index].version;
+           entry.version < newest_entries.get_entry(entry.index).version;
   };
   const auto get_key = [](const HistoryEntry& entry) {
     return std::pair(entry.index, entry.version);
@@ -69,36 +69,42 @@ bool is_valid_history(HistoryEntries entries, const ExpandedExtent& newest_entri
          std::ranges::adjacent_find(entries, std::greater_equal(), get_key) == entries.end();
 }
 
-History::History(HistoryEntries entries) {
-  replace_entries({}, entries);
-  changed_blocks_ = {};
+History::History(HistoryEntries entries) : entries_(entries.begin(), entries.end()) {
+  update_sums(entries, 1);
+  count_pages();
+}
+
+void History::update_sums(HistoryEntries entries, int sign) {
+  for (const HistoryEntry& entry : entries) {
+    digest_ += static_cast<uint64_t>(sign) * hash_entry(entry.index, entry.get_block_entry());
+    block_count_ += entry.slot != kNoSlot ? static_cast<uint32_t>(sign) : 0;
+  }
+}
+
+void History::count_pages() {
+  page_count_ = 0;
+  if (entries_.size() <= kMaxUnpagedHistorySize) return;
+  for_each_page_range(entries_, {}, [this](IndexRange /*page_range*/) { ++page_count_; });
 }
 
 void History::replace_entries(IndexRange range, HistoryEntries entries) {
-  for (uint32_t index = range.first_index; index < range.end_index; ++index) {
-    const HistoryEntries previous = select_entries(entries_, {index, index + 1});
-    const HistoryEntries next = select_entries(entries, {index, index + 1});
-    if (std::ranges::equal(previous, next)) continue;
-    changed_blocks_.set(index);
-    for (const HistoryEntry& entry : previous) {
-      digest_ -= hash_entry(index, entry.get_block_entry());
-      block_count_ -= entry.slot != kNoSlot ? 1 : 0;
-    }
-    for (const HistoryEntry& entry : next) {
-      digest_ += hash_entry(index, entry.get_block_entry());
-      block_count_ += entry.slot != kNoSlot ? 1 : 0;
-    }
-  }
   const HistoryEntries previous = select_entries(entries_, range);
+  if (std::ranges::equal(previous, entries)) return;
+  for (uint32_t index = range.first_index; index < range.end_index; ++index) {
+    const HistoryEntries previous_block = select_entries(previous, {index, index + 1});
+    const HistoryEntries next_block = select_entries(entries, {index, index + 1});
+    if (std::ranges::equal(previous_block, next_block)) continue;
+    changed_blocks_.set(index);
+    update_sums(previous_block, -1);
+    update_sums(next_block, 1);
+  }
   const auto first = entries_.begin() + (previous.begin() - get_entries().begin());
   const ptrdiff_t common_count = std::min(std::ssize(previous), std::ssize(entries));
   const auto rest = std::copy_n(entries.begin(), common_count, first);
   entries_.insert(entries_.erase(rest, first + std::ssize(previous)),
                   entries.begin() + common_count, entries.end());
   if (entries_.size() < entries_.capacity() / 4) entries_.shrink_to_fit();
-  page_count_ = 0;
-  if (entries_.size() <= kMaxUnpagedHistorySize) return;
-  for_each_page_range(entries_, {}, [this](IndexRange /*page_range*/) { ++page_count_; });
+  count_pages();
 }
 
 std::vector<IndexRange> History::list_page_ranges() const {

@@ -48,7 +48,7 @@ std::byte* encode_history(HistoryEntries entries, std::byte* output);
 // Returns nothing if `input` is malformed, or has a slot that is not below `slot_count`.
 std::optional<std::vector<HistoryEntry>> decode_history(ByteSpan input, uint64_t slot_count);
 // Whether `entries` are ordered, and each is older than its block's entry in `newest_entries`.
-bool is_valid_history(HistoryEntries entries, const ExpandedExtent& newest_entries);
+bool is_valid_history(HistoryEntries entries, const Extent& newest_entries);
 
 class History {
  public:
@@ -77,6 +77,10 @@ class History {
   void end_write(bool is_committed);
 
  private:
+  // `sign` is 1 to add the entries to the digest and the block count, and -1 to subtract them.
+  void update_sums(HistoryEntries entries, int sign);
+  void count_pages();
+
   std::vector<HistoryEntry> entries_;
   uint64_t digest_ = 0;
   uint32_t block_count_ = 0;

@@ -125,8 +125,7 @@ Task<> PageLoader::read_and_install_pages(CachedExtent& extent, PagePriority pri
     std::ranges::copy(contents->history, std::back_inserter(history));
     if (contents->copy_index != 0) damaged_pages.push_back(pages[index]);
   }
-  if (!is_complete || extent.is_resident ||
-      (!history.empty() && !is_valid_history(history, newest_entries.expand_entries()))) {
+  if (!is_complete || extent.is_resident || !is_valid_history(history, newest_entries)) {
     co_return;
   }
   index_.get_cache().install_contents(extent, std::move(newest_entries), history);

@@ -235,7 +235,7 @@ bool PoolIndex::apply_inline_extent(const LogOperation& operation, ByteSpan payl
   const auto history = decode_history(payload.last(history_size), get_slot_count());
   if (!contents || !history ||
       (is_versioned && (is_auxiliary_block(operation.address.block_index) ||
-                        !is_valid_history(*history, contents->expand_entries())))) {
+                        !is_valid_history(*history, *contents)))) {
     return false;
   }
   edit_extent(operation.base_index, operation.address, [&](CachedExtent& extent) {

@@ -153,8 +153,12 @@ int main(int argc, char** argv) {
       ->transform(CLI::AsSizeValue(false));
   std::string mode = "data";
   app.add_option("--mode", mode,
-                 "index omits the blocks; synthetic also generates the initial index pages")
-      ->check(CLI::IsMember({"data", "index", "synthetic"}));
+                 "index omits the blocks; synthetic also generates the initial index pages; "
+                 "snapshots is like index, for a volume with snapshots")
+      ->check(CLI::IsMember({"data", "index", "synthetic", "snapshots"}));
+  uint32_t snapshot_count = 1;
+  app.add_option("--snapshots", snapshot_count, "For --mode snapshots")
+      ->check(CLI::Range(size_t{0}, symblock::kMaxVolumeSnapshotCount));
   CLI11_PARSE(app, argc, argv);
   if (fill_ratio > 0.75 && mode != "synthetic") {
     return app.exit(CLI::ValidationError("--fill-ratio", "at most 0.75 without --mode synthetic"));
@@ -165,6 +169,10 @@ int main(int argc, char** argv) {
     const uint64_t extent_count = capacity_gib << 10;
     if (mode == "data") {
       symblock::pool::run_benchmarks(path, capacity, fill_ratio, round_count, options);
+    } else if (mode == "snapshots") {
+      symblock::pool::run_snapshot_benchmarks(path, capacity,
+                                              static_cast<uint64_t>(extent_count * fill_ratio),
+                                              options, snapshot_count);
     } else {
       symblock::pool::run_index_benchmarks(path, capacity,
                                            static_cast<uint64_t>(extent_count * fill_ratio),

@@ -15,7 +15,8 @@ DirectoryEntry& get_entry(const CachedExtent& extent) {
   return extent.directory->entries.find(extent.key)->second;
 }
 
-BlockEntry compute_next_entry(const BlockOperation& operation, uint32_t offset, BlockEntry entry) {
+inline BlockEntry compute_next_entry(const BlockOperation& operation, uint32_t offset,
+                                     BlockEntry entry) {
   const WriteVersion version = operation.run.version;
   if (entry.version > version) return entry;
   if (operation.type == OperationType::kErase) return {};
@@ -364,7 +365,8 @@ void ExtentCache::install_restored_contents(CachedExtent& extent) {
 void ExtentCache::finish_installation(CachedExtent& extent) {
   extent.has_newest_entries = extent.needs_map = false;
   extent.directory->deferred_keys.erase(extent.key);
-  if (get_entry(extent).has_summary && is_rule_enabled("pool.prune_loaded_history")) {
+  if (extent.directory->summaries.contains(extent.key) &&
+      is_rule_enabled("pool.prune_loaded_history")) {
     prune_history(extent);
   }
   for (const BlockOperation& operation : std::exchange(extent.deferred_operations, {})) {

@@ -104,7 +104,7 @@ void append_inline_extent(LogWriter& log, CachedExtent& extent) {
   std::array<std::byte, kMaxOperationsSize> payload;
   const HistoryEntries history = extent.get_history();
   const std::byte* end = encode_history(history, extent.contents.encode_entries(payload.data()));
-  const bool is_versioned = extent.directory->entries.at(extent.key).has_summary;
+  const bool is_versioned = extent.directory->summaries.contains(extent.key);
   log.append_snapshot(
       is_versioned ? OperationType::kStoreVersionedExtent : OperationType::kStoreExtent,
       extent.directory->base_index, {payload.data(), end}, extent.key.get_address(0),

@@ -101,6 +101,7 @@ Result<std::vector<std::string>> read_history_sample(ByteSpan file) {
     }
   }
   std::vector<std::string> lines;
+  lines.reserve(counts.size());
   for (const auto& [line, count] : counts) lines.push_back(fmt::format("{} {}", count, line));
   disk.read_blocks([&](const pool::StoredBlock& block, pool::BlockData data) {
     lines.push_back(describe_block(block.address, block.version, data.get_bytes(), data.checksum));

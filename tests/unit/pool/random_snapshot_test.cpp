@@ -212,7 +212,7 @@ class RandomSnapshotRun {
       const std::vector<NodeId> nodes = home_.list_in_sync_nodes(extent * kBlocksPerExtent);
       if (nodes.empty()) continue;
       const bool has_node = std::ranges::count(nodes, node) != 0;
-      const auto result = request(has_node ? node : random_.draw_element(nodes));
+      auto result = request(has_node ? node : random_.draw_element(nodes));
       EXPECT_NE(result.status, PoolStatus::kCorrupt);
       if (result.status == PoolStatus::kOk || result.status == PoolStatus::kCorrupt) return result;
     }

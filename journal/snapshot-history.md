@@ -52,6 +52,11 @@ replica while the other has only a still newer one, and so still needs it.
 **Scrubs and comparisons prune first.** Replicas prune at different times. The randomized test (seed 122) found a scrub that
 reported two unrepairable blocks, and passed with this rule: a peer cannot repair what it has dropped.
 
+**A scrub repeats an extent whose repair it could not store.** In seed 5017, collection moved a damaged block between the scrub's
+read and its repair. The scrub ended with the block still damaged, and the other disk was replaced before the shard's own retry. That did
+not depend on histories. Collection can still move a damaged block while its repair commits, and the shard then repairs it again
+within a failure timeout.
+
 **Tombstones in a history are not collected.** They go with their snapshot. If one replica has collected a tombstone just
 before the next write and the other has not, their history digests differ until then. Each comparison lists that extent, and copies nothing.
 

@@ -140,9 +140,9 @@ Task<> Scrubber::verify_blocks(std::vector<StoredBlock> blocks, std::vector<Task
   VerifiedRead read(context_, peers_, outcome.is_recheck);
   const PoolStatus status = co_await read.read_blocks(context_.store.get_background_file(), blocks);
   for (Task<>& check : page_checks) co_await check;
-  co_await read.store_repairs();
+  const bool is_stored = co_await read.store_repairs();
   co_await limiter_.acquire_bytes(blocks.size() * kBlockSize);
-  outcome.is_complete &= status == PoolStatus::kOk || status == PoolStatus::kCorrupt;
+  outcome.is_complete &= is_stored && (status == PoolStatus::kOk || status == PoolStatus::kCorrupt);
   outcome.has_unrepairable_block |= status == PoolStatus::kCorrupt;
   outcome.block_count += blocks.size();
   for (size_t index = 0; status == PoolStatus::kUnavailable && index < blocks.size(); ++index) {

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <cerrno>
+
 #include "base/test_hooks.hpp"
 
 namespace symblock::pool {
@@ -174,8 +176,9 @@ Task<PoolStatus> VerifiedRead::read_blocks(File& file, std::span<const StoredBlo
   co_return status;
 }
 
-Task<> VerifiedRead::store_repairs() {
+Task<bool> VerifiedRead::store_repairs() {
   PoolStore& store = context_.store;
+  bool is_complete = true;
   for (const StoredBlock& block : corrupt_blocks_) {
     const BlockData data = copies_.get_block(block);
     if (!data.is_intact()) continue;
@@ -185,15 +188,19 @@ Task<> VerifiedRead::store_repairs() {
       co_await context_.scheduler.wait_for_change();
       is_loaded = co_await store.get_loader().load_extent(get_extent_id(block));
     }
-    if (!is_loaded || !store.get_index().is_current(block)) continue;
-    store.get_log().append_relocation(block, data);
-    const int error = co_await store.get_log().commit();
+    int error = ESTALE;
+    if (is_loaded && store.get_index().is_current(block)) {
+      store.get_log().append_relocation(block, data);
+      error = co_await store.get_log().commit();
+    }
+    is_complete = is_complete && error == 0;
     if (error != 0) continue;
     ++context_.metrics.pool_repaired_block_count;
     spdlog::warn("repaired block {} of volume {} from another replica", block.address.block_index,
                  block.address.volume_id);
   }
   corrupt_blocks_.clear();
+  co_return is_complete;
 }
 
 }  // namespace symblock::pool

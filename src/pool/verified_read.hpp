@@ -44,8 +44,9 @@ class VerifiedRead {
   // if the index has changed meanwhile, in which case the caller lists them again.
   Task<PoolStatus> read_blocks(File& file, std::span<const StoredBlock> blocks);
   [[nodiscard]] BlockData get_block(size_t index) const { return data_[index]; }
-  // Replaces the local blocks that were corrupt by the copies that read_blocks found.
-  Task<> store_repairs();
+  // Replaces the local blocks that were corrupt by the copies that read_blocks found. Returns false
+  // if one was not stored, for example because collection has moved the corrupt block since.
+  Task<bool> store_repairs();
 
  private:
   ShardContext& context_;

@@ -30,9 +30,13 @@ TEST(HeldResources, LocksOfManyTrimsDoNotFillTheSmallestCache) {
   options.disk_size = uint64_t{1} << 30;
   EXPECT_EQ(run_script(script, options, 1), "");
   missing_rule = "limit_mirrored_completion_records";
+  // Otherwise the full mirror is sent all locks at each reconnection, which takes minutes to
+  // simulate.
+  masking_rule = "pipeline_parts";
   EXPECT_TRUE(
       run_script(script, options, 1, "limit_intents_by_smallest_cache").starts_with("timeout"));
   missing_rule = {};
+  masking_rule = {};
 }
 
 TEST(HeldResources, WritesThatWaitForThePoolLeaveCreditForOtherVolumes) {

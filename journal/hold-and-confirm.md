@@ -31,8 +31,8 @@ A model checker explored the rules first, with two or three writes and 3.6 milli
 - *Cost.* Each block has its own linked queue, so no operation scans the held writes. The search for covered writes stops at 32.
 - *Silent clients.* A front end repeats a refused write only after its next successful probe. Otherwise an unreachable client delays others by ever longer timeouts.
 - *Shared credit.* At first a timeout ran only while another request waited behind the write. An independent test then cut an NBD client's link with 24 MiB in flight. Its held
-  writes kept the flow's credit, and the server's other connections could not write other blocks for over 40 s. Now every challenge times out. A refused write also gives up its request ID, but
-  not after an attempt with an unknown outcome, which could then be applied twice.
+  writes kept the flow's credit, and the server's other connections could not write other blocks for over 40 s. Now every challenge times out. A waiting write also stopped its window of request IDs. Giving up the ID is unsafe
+  after an attempt with an unknown outcome, which could then be applied twice. So the volume takes another window instead. The 32 writes of other blocks now take 1.5 s.
 
 **Measurements.** The killed writer now replaces no write in 20 trials, in each of two runs.
 

@@ -150,18 +150,12 @@ class Client::Implementation final : private RouterHandler, private CompletionHa
     ClientOperation& operation = allocate_operation(request);
     plan_operation(request, request.progress.issued_length, operation);
     request.progress.issued_length += operation.length;
-    if (operation.is_mutation()) return dispatch_write(operation);
-    router_.dispatch(operation);
-  }
-
-  void dispatch_write(ClientOperation& operation) override {
-    if (try_assign_id(operation)) return router_.dispatch(operation);
-    record_probe("client.request_id_window_full");
-    unnumbered_[operation.request->volume.id].push_back(operation);
-  }
-
-  void release_write_id(ClientOperation& operation) override {
-    release_id(std::exchange(operation.request_id, 0), operation.request->volume.id);
+    if (!operation.is_mutation() || try_assign_id(operation)) {
+      router_.dispatch(operation);
+    } else {
+      record_probe("client.request_id_window_full");
+      unnumbered_[request.volume.id].push_back(operation);
+    }
   }
 
   bool try_assign_id(ClientOperation& operation) {
@@ -211,8 +205,7 @@ class Client::Implementation final : private RouterHandler, private CompletionHa
       case IoStatus::kRetry:
         return router_.retry(operation);
       case IoStatus::kUnconfirmed:
-        if (router_.is_writer_ended(operation)) return finish_operation(operation, ECANCELED);
-        return router_.repeat_unconfirmed_write(operation);
+        return handle_unconfirmed_write(operation);
       case IoStatus::kChecksumMismatch:
         return handle_checksum_failure(operation, BlockIntegrity::kChecksumMismatch);
       case IoStatus::kNoVolume:
@@ -233,6 +226,16 @@ class Client::Implementation final : private RouterHandler, private CompletionHa
         break;
     }
     finish_operation(operation, EINVAL);
+  }
+
+  void handle_unconfirmed_write(ClientOperation& operation) {
+    if (Router::is_writer_ended(operation)) return finish_operation(operation, ECANCELED);
+    if (!router_.repeat_unconfirmed_write(operation) || !is_rule_enabled("retire_id_windows"))
+      return;
+    // Its writer may stay silent, and the watermark of its window cannot pass it.
+    request_ids_.retire_window(operation.request_id);
+    const auto entry = unnumbered_.find(operation.request->volume.id);
+    if (entry != unnumbered_.end() && dispatch_unnumbered(entry->second)) unnumbered_.erase(entry);
   }
 
   // An earlier attempt of a write may still be in transit, and arrive after the cause of `error`

@@ -37,9 +37,8 @@ struct ClientOperation : OperationHook {
   uint32_t timeout_count = 0;        // As in IoRequest.
   MapVersion first_map_version = 0;  // Of the first attempt.
   MapVersion sent_map_version = 0;
-  ShardId home;                      // As of the last routing.
-  bool may_be_combined = false;      // Likewise.
-  bool has_unknown_outcome = false;  // An earlier attempt may have been applied, or still be.
+  ShardId home;                  // As of the last routing.
+  bool may_be_combined = false;  // Likewise.
   uint64_t sent_tick = 0;
   uint64_t retry_tick = 0;
   LogicalTime logical_time = 0;

@@ -39,10 +39,15 @@ bool RequestIdAllocator::mark_answered(uint64_t request_id) {
   window.ids.mark_answered(request_id);
   if (has_shared_window_ && index == 0) return !window.ids.is_full();
   if (!window.ids.is_empty()) return false;
-  const auto entry = window_indexes_.find(window.volume_id);
-  if (entry != window_indexes_.end() && entry->second == index) window_indexes_.erase(entry);
+  retire_window(request_id);
   free_indexes_.push(index);
   return true;
+}
+
+void RequestIdAllocator::retire_window(uint64_t request_id) {
+  const uint32_t index = get_window_index(request_id);
+  const auto entry = window_indexes_.find(windows_[index].volume_id);
+  if (entry != window_indexes_.end() && entry->second == index) window_indexes_.erase(entry);
 }
 
 }  // namespace symblock

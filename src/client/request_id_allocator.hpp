@@ -25,6 +25,8 @@ class RequestIdAllocator {
   uint64_t try_allocate_id(VolumeId volume_id);
   // Returns whether any volume may now use the window of `request_id`.
   bool mark_answered(uint64_t request_id);
+  // The volume that has the window of the unanswered `request_id` takes another for its next IDs.
+  void retire_window(uint64_t request_id);
 
   // `request_id` is unanswered.
   [[nodiscard]] uint64_t get_watermark(uint64_t request_id) const {

@@ -29,10 +29,6 @@ class RouterHandler {
                             const std::byte* payload) = 0;
   // Shortens a read or a query to `length`, and returns a new operation for the remainder.
   virtual ClientOperation& split_operation(ClientOperation& operation, uint32_t length) = 0;
-  // Takes back the request ID of a write that no attempt has applied, or can apply.
-  virtual void release_write_id(ClientOperation& operation) = 0;
-  // Dispatches such a write once it has a new ID.
-  virtual void dispatch_write(ClientOperation& operation) = 0;
   // The router has dropped every operation, and takes no more.
   virtual void handle_session_close() = 0;
 };
@@ -62,8 +58,8 @@ class Router final : private MessageHandler {
   // Returns null if the attempt with `tag` has been answered or superseded.
   [[nodiscard]] const ClientOperation* find_operation(uint64_t tag) const;
   void answer_challenge(const WriteChallenge& challenge, bool is_writer_running);
-  // After IoStatus::kUnconfirmed. The write waits in its writer while that has a challenge.
-  void repeat_unconfirmed_write(ClientOperation& operation);
+  // After IoStatus::kUnconfirmed. Returns whether the write waits for its writer's next probe.
+  bool repeat_unconfirmed_write(ClientOperation& operation);
   void resume_write(ClientOperation& operation);
 
   [[nodiscard]] SessionId get_session_id() const { return session_id_; }

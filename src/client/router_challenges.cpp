@@ -75,23 +75,19 @@ void Router::answer_challenge(const WriteChallenge& challenge, bool is_writer_ru
 }
 
 // A silent client's write would otherwise delay others by ever longer timeouts.
-void Router::repeat_unconfirmed_write(ClientOperation& operation) {
+bool Router::repeat_unconfirmed_write(ClientOperation& operation) {
   record_probe("client.write_unconfirmed");
   ++operation.timeout_count;
   Writer* writer = operation.request->writer;
   if (writer != nullptr && writer->has_challenges() && is_rule_enabled("await_silent_writer")) {
     writer->unconfirmed_writes_.push_back(&operation);
-    // Its ID would stop the window of the session's other writers.
-    if (!operation.has_unknown_outcome && is_rule_enabled("release_id_of_unconfirmed_write")) {
-      handler_.release_write_id(operation);
-    }
-  } else {
-    route_operation(operation);
+    return true;
   }
+  route_operation(operation);
+  return false;
 }
 
 void Router::resume_write(ClientOperation& operation) {
-  if (operation.request_id == 0) return handler_.dispatch_write(operation);
   start_timer();
   route_operation(operation);
 }

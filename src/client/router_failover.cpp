@@ -48,14 +48,12 @@ bool is_shard_up(const ClusterMap& map, ShardId shard) {
 }  // namespace
 
 void Router::retry(ClientOperation& operation) {
-  operation.has_unknown_outcome = true;
   if (map_->version > operation.sent_map_version) return route_operation(operation);
   record_probe("client.retry_after_backoff");
   defer(operation, get_backoff_factor(operation.attempt_count));
 }
 
 void Router::defer(ClientOperation& operation, uint64_t delay_ticks) {
-  operation.has_unknown_outcome |= operation.attempt_count != 0;
   operation.retry_tick = tick_ + delay_ticks;
   deferred_.push_back(operation);
 }

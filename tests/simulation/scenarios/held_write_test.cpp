@@ -289,8 +289,8 @@ TEST(ChallengeTimeout, SilentWriterKeepsNeitherTheCreditNorTheRequestIdsOfItsSes
   ClusterOptions options = make_slow_write_options();
   options.client.max_credit = kInitialCredit;
   options.client.request_id_window = 128;
-  for (const std::string_view rule : {"time_out_challenges", "deny_challenges_of_silent_writer",
-                                      "release_id_of_unconfirmed_write"}) {
+  for (const std::string_view rule :
+       {"time_out_challenges", "deny_challenges_of_silent_writer", "retire_id_windows"}) {
     const auto script = [](Scenario& scenario) {
       ScriptedWriter writer(scenario, 0);
       for (uint64_t block = 0; block < 64; ++block) writer.submit_write(block);

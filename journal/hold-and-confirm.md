@@ -33,6 +33,8 @@ A model checker explored the rules first, with two or three writes and 3.6 milli
 - *Shared credit.* At first a timeout ran only while another request waited behind the write. An independent test then cut an NBD client's link with 24 MiB in flight. Its held
   writes kept the flow's credit, and the server's other connections could not write other blocks for over 40 s. Now every challenge times out. A waiting write also stopped its window of request IDs. Giving up the ID is unsafe
   after an attempt with an unknown outcome, which could then be applied twice. So the volume takes another window instead. The 32 writes of other blocks now take 1.5 s.
+- *Timeouts in sequence.* A write across slices is challenged only once it has its locks. So 24 overlapping writes of a paused process timed out one after another, and blocked their
+  blocks for 23 s in the same test. A timeout now refuses the writer's other such writes in that shard.
 
 **Measurements.** The killed writer now replaces no write in 20 trials, in each of two runs.
 

@@ -123,6 +123,9 @@ RequestExecutor::Outcome RequestExecutor::try_start_intent(Request& request) {
   if (has_lost_block(home_.shard.get_map(), request.get_range())) {
     return finish_request(request, IoStatus::kDataLost);
   }
+  if (home_.shard.challenges.has_writer_timed_out(request)) {
+    return finish_request(request, IoStatus::kUnconfirmed);
+  }
   if (!intents_.is_anchor_free({header.volume_id, request.first_block})) {
     return wait_in_group(request, WaitReason::Kind::kAnchor, request.first_block);
   }

@@ -201,8 +201,8 @@ void Intent::send_challenge() {
 // With all blocks locked, every write that this one replaces was submitted before the challenge.
 bool Intent::await_confirmation() {
   if (is_rule_enabled("confirm_senders")) {
-    if (!challenge_) send_challenge();
-    if (challenge_->get_state() == Challenge::State::kFailed) {
+    if (!challenge_ && !home_.shard.challenges.has_writer_timed_out(*request_)) send_challenge();
+    if (!challenge_ || challenge_->get_state() == Challenge::State::kFailed) {
       refuse_request(IoStatus::kUnconfirmed);
       return true;
     }

@@ -11,6 +11,8 @@ namespace {
 
 // The first timeout of a small write.
 constexpr uint64_t kChallengeTimeoutTickCount = std::chrono::milliseconds(250) / kTickInterval;
+// Forgetting a timeout costs only another one.
+constexpr size_t kMaxRememberedTimeoutCount = 4096;
 
 }  // namespace
 
@@ -20,6 +22,8 @@ Challenge::Challenge(ShardContext& context, const Request& request, Callback cal
   record_probe("controller.write_challenged");
   ++context.metrics.challenge_count;
   if (state_ != State::kPending || !is_rule_enabled("time_out_challenges")) return;
+  writer_id_ = request.header.writer_id;
+  timeout_count_ = request.header.timeout_count;
   uint32_t exponent = 0;
   if (is_rule_enabled("double_challenge_timeout")) {
     exponent = std::min(request.header.timeout_count, ChallengeTable::kMaxTimeoutCount);
@@ -74,6 +78,13 @@ void ChallengeTable::handle_close(const Channel& channel) {
   }
 }
 
+bool ChallengeTable::has_writer_timed_out(const Request& request) const {
+  const auto entry = last_timeouts_.find({request.reply.channel_id, request.header.writer_id});
+  return entry != last_timeouts_.end() && request.arrival_number <= entry->second.arrival_count &&
+         request.header.timeout_count <= entry->second.timeout_count &&
+         is_rule_enabled("time_out_writers_once");
+}
+
 bool ChallengeTable::handle_tick() {
   ++tick_;
   bool has_timeouts = false;
@@ -81,7 +92,11 @@ bool ChallengeTable::handle_tick() {
     while (!challenges.empty() && challenges.front().expiry_tick_ <= tick_) {
       record_probe("controller.challenge_timeout");
       ++context_.metrics.challenge_timeout_count;
-      challenges.front().finish(Challenge::State::kFailed);
+      Challenge& challenge = challenges.front();
+      if (last_timeouts_.size() == kMaxRememberedTimeoutCount) last_timeouts_.clear();
+      last_timeouts_[{challenge.key_.first, challenge.writer_id_}] = {
+          context_.router.get_arrival_count(), challenge.timeout_count_};
+      challenge.finish(Challenge::State::kFailed);
     }
     has_timeouts |= !challenges.empty();
   }

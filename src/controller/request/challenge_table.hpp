@@ -4,6 +4,7 @@
 #include <array>
 #include <boost/intrusive/set.hpp>
 #include <functional>
+#include <map>
 #include <utility>
 
 #include "base/intrusive_list.hpp"
@@ -46,6 +47,8 @@ class Challenge {
   const ShardTime time_;
   Callback callback_;
   State state_ = State::kPending;
+  WriterId writer_id_ = 0;
+  uint32_t timeout_count_ = 0;  // As in IoRequest.
   uint64_t expiry_tick_ = 0;
   boost::intrusive::set_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>
       key_hook_;
@@ -66,6 +69,9 @@ class ChallengeTable {
   void handle_close(const Channel& channel);
   // Returns whether any timeout is still running.
   bool handle_tick();
+  // Whether a challenge of the same writer has timed out since `request` arrived, with at least as
+  // many earlier timeouts. A silent writer's writes would otherwise lock their blocks in turn.
+  [[nodiscard]] bool has_writer_timed_out(const Request& request) const;
 
  private:
   friend class Challenge;
@@ -75,8 +81,14 @@ class ChallengeTable {
     const type& operator()(const Challenge& challenge) const { return challenge.key_; }
   };
 
+  struct Timeout {
+    uint64_t arrival_count = 0;  // The shard's, at the timeout.
+    uint32_t timeout_count = 0;  // Of its request.
+  };
+
   ShardContext& context_;
   uint64_t tick_ = 0;
+  std::map<std::pair<ChannelId, WriterId>, Timeout> last_timeouts_;
   boost::intrusive::multiset<Challenge,
                              boost::intrusive::member_hook<
                                  Challenge, decltype(Challenge::key_hook_), &Challenge::key_hook_>,

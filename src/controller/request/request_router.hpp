@@ -62,6 +62,7 @@ class RequestRouter final : public ScheduledRequestHandler {
 
   // Includes released ones, which are in no queue.
   [[nodiscard]] auto& get_requests() { return requests_.get_objects(); }
+  [[nodiscard]] uint64_t get_arrival_count() const { return arrival_count_; }
   RecentWrites& get_recent_writes() { return recent_writes_; }
   void observe_logical_time(LogicalTime time) { logical_time_ = std::max(logical_time_, time); }
   void advance_logical_time() { ++logical_time_; }

@@ -105,6 +105,32 @@ TEST(HeldPart, SilentWriterBlocksReadsOnlyUntilTheTimeout) {
   run_scenario("time_out_challenges", script, make_slow_write_options(), RuleKind::kLiveness);
 }
 
+TEST(HeldPart, OverlappingWritesOfAPausedProcessTimeOutTogether) {
+  for (const uint64_t anchor_count : {1, 3}) {
+    const auto script = [anchor_count](Scenario& scenario) {
+      scenario.write(0, kBlock, 2);
+      scenario.read(1);  // Its write is then no older than those of host 0.
+      scenario.run_for(kShortDelay);
+      FrameTrap& trap = add_write_trap(scenario);
+      for (uint64_t index = 0; index < 3; ++index) {
+        scenario.submit(0, kWrite, kBlock - index % anchor_count, 2 + index % anchor_count);
+      }
+      scenario.wait_for_trap(trap);
+      scenario.run_for(kShortDelay);
+      scenario.get_host(0).get_process().set_paused(true);
+      scenario.release_trap(trap);
+      scenario.run_for(kShortDelay);
+      const RequestPointer write = scenario.submit(1, kWrite, kBlock, 2);
+      if (!scenario.run_until([&] { return write->is_complete; }, 400ms)) {
+        throw SimulationFailure("timeout: a wait for more than one challenge");
+      }
+      scenario.get_host(0).get_process().set_paused(false);
+      scenario.finish_scenario();
+    };
+    run_scenario("time_out_writers_once", script, make_slow_write_options(), RuleKind::kLiveness);
+  }
+}
+
 TEST(HeldPart, IsNotAppliedAfterTheLossOfAnUnconfirmedAnchor) {
   ClusterOptions options = make_slow_write_options();
   options.controller_count = 8;

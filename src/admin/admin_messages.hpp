@@ -115,7 +115,8 @@ enum class AdminOperation : uint8_t {
 
   kUpdateAttachments = 80,  // ids (one session), attachments.
   kDetachClients = 81,      // ids of the attachments to erase. names are for the audit log.
-  // name, for the audit log. AdminReply::first_id is a new map version, for a pinned name.
+  // ids (one volume), and name for the audit log. AdminReply::first_id is a map version that no
+  // other pinned name of the volume has.
   kPinVolume = 82,
 };
 

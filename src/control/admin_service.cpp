@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <set>
 
 #include "admin/admin_operations.hpp"
 #include "base/test_hooks.hpp"
@@ -209,8 +210,17 @@ void AdminService::propose_requests() {
   const auto transition = [this](MapEditor& editor) -> Result<void> {
     needs_proposal_ = false;
     bool has_executed = false;
+    // A pinned name consists of the volume and the version, so a version pins each volume once.
+    std::set<std::vector<uint64_t>> pinned_volume_ids;
     for (PendingRequest& request : requests_) {
+      const AdminRequest& change = request.envelope.request;
+      const bool is_pin = change.operation == AdminOperation::kPinVolume;
+      if (is_pin && pinned_volume_ids.contains(change.ids)) {
+        needs_proposal_ = true;
+        continue;
+      }
       if (request.read_sequence != 0 || !execute_admin_request(editor, request.envelope)) continue;
+      if (is_pin) pinned_volume_ids.insert(change.ids);
       request.is_proposed = true;
       has_executed = true;
     }

@@ -89,8 +89,8 @@ MarkList detach_names(ClusterConnection& connection, const std::vector<std::stri
 std::string issue_pinned_name(ClusterConnection& connection, const std::string& volume_name) {
   const MapPointer map = connection.fetch_map();
   const Volume& volume = require_volume(*map, volume_name, connection.get_host_name());
-  const AdminReply reply = require_success(
-      connection.send_request({.operation = AdminOperation::kPinVolume, .name = volume.name}));
+  const AdminReply reply = require_success(connection.send_request(
+      {.operation = AdminOperation::kPinVolume, .name = volume.name, .ids = {volume.id}}));
   return format_pinned_name(volume, static_cast<MapVersion>(reply.first_id));
 }
 

@@ -4,6 +4,7 @@ import contextlib
 import errno
 import socket
 import struct
+from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
 import nbd
@@ -44,6 +45,14 @@ def test_pinned_name_reaches_only_its_volume_and_reserves_no_name(cluster):
     for unknown_name in ("disk~99.1", "disk~1.999999999", "disk~", ""):
         with pytest.raises(nbd.Error, match="no export"):
             open_disk(cluster, unknown_name)
+
+
+def test_concurrent_commands_print_different_names(cluster):
+    cluster.create_volume("disk", MIB)
+    options = [(), ("--config", cluster.create_host("db-1", "disk"))] * 64
+    with ThreadPoolExecutor(32) as executor:
+        names = set(executor.map(lambda option: get_pinned_name(cluster, *option), options))
+    assert len(names) == len(options)
 
 
 @pytest.mark.parametrize("new_server", ["controller-1", "controller-2"])

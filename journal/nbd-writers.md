@@ -42,6 +42,15 @@ The first probe sends two bytes in separate segments, because Linux delays the a
 A wrong guess: that a pending challenge implies an unfinished request. A home also answers a write that a later one has covered, so a probe
 could begin a reply that never ends. The prober now waits for the next command.
 
+Another wrong guess: that only faults repeat a request's challenges. A trim of 4 GiB is 4,096 operations, 64 at a time, and each covers 1/256 of a shard's
+conflict buckets. Beside a writer of other blocks, it used up its probes in 0.08 s.
+
+| Option | Verdict |
+|---|---|
+| All 4,096 operations at once | Not built. A flow's credit can be as low as 8 operations, which leaves hundreds of rounds. |
+| Exact conflicts for the listed range | Not built. Each listing and each shard would still need a probe. |
+| Once the reply has begun: 128 atomic parts at once, and 100 ms to collect their challenges | Chosen. The trim takes 0.26 s beside one writer, and 0.38 s beside six at depth 128. It also survives a takeover, slice moves and paused pool nodes. While the controllers are paused in turn, for 0.4 s of every 0.42 s, the probes still ran out after 4.8 s. |
+
 ## What it gives up
 
 - A closed connection's write can take effect after the new connection's write of another block. P3 allows it. An [earlier decision](nbd-needless-waits.md) had kept that order,

@@ -73,6 +73,9 @@ struct BlockRequest {
 
   // The length that a completed query covers.
   [[nodiscard]] uint64_t get_covered_length() const { return progress.issued_length; }
+  // Sends the rest of an unfinished trim as atomic trims of kMaxRequestSize, 4 GiB of them at once.
+  // That costs intents, but few probes of its writer confirm them all.
+  void enlarge_trim_parts() { progress.has_large_parts = true; }
 
   // Private to Client.
   struct Progress {
@@ -80,6 +83,7 @@ struct BlockRequest {
     uint32_t operation_count = 0;
     uint32_t issued_operation_count = 0;
     int error = 0;
+    bool has_large_parts = false;
   } progress;
 };
 

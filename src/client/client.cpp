@@ -17,6 +17,8 @@ namespace {
 
 // Bounds the memory and the controller load of one long trim or query.
 constexpr uint32_t kMaxOperationsPerRequest = 64;
+// After BlockRequest::enlarge_trim_parts.
+constexpr uint32_t kMaxLargePartCount = (uint64_t{4} << 30) / kMaxRequestSize;
 constexpr uint8_t kMaxDamagedReplyCount = 3;
 
 // A write that waits keeps this many completion records of other volumes from being dropped.
@@ -115,8 +117,10 @@ class Client::Implementation final : private RouterHandler, private CompletionHa
   }
 
   void issue_remaining_operations(BlockRequest& request) {
+    const uint32_t max_operation_count =
+        kMaxOperationsPerRequest + (request.progress.has_large_parts ? kMaxLargePartCount : 0);
     while (request.progress.issued_length < request.length &&
-           request.progress.operation_count < kMaxOperationsPerRequest) {
+           request.progress.operation_count < max_operation_count) {
       if (is_listed(request) && !skip_empty_extents(request)) return;
       if (request.type == RequestType::kQueryAllocation &&
           request.progress.issued_operation_count == request.max_examined_extent_count) {

@@ -13,10 +13,12 @@ uint64_t limit_to_boundary(uint64_t offset, uint64_t length, uint32_t alignment)
   return std::min(length, alignment - offset % alignment);
 }
 
-// A trim that is too long to be atomic is cut so that no piece needs an intent.
-void plan_trim(uint64_t request_length, uint64_t remaining_length, ClientOperation& operation) {
+// A trim that is too long to be atomic is normally cut so that no piece needs an intent.
+void plan_trim(const BlockRequest& request, uint64_t remaining_length, ClientOperation& operation) {
   uint64_t length = remaining_length;
-  if (request_length > kMaxRequestSize) {
+  if (request.progress.has_large_parts) {
+    length = std::min(length, kMaxRequestSize - operation.offset % kExtentSize);
+  } else if (request.length > kMaxRequestSize) {
     const bool is_edge = operation.offset % kBlockSize != 0 || length < kBlockSize;
     length = is_edge
                  ? limit_to_boundary(operation.offset, length, kBlockSize)
@@ -65,7 +67,7 @@ void plan_operation(BlockRequest& request, uint64_t position, ClientOperation& o
       operation.length = static_cast<uint32_t>(remaining_length);
       break;
     case RequestType::kTrim:
-      plan_trim(request.length, remaining_length, operation);
+      plan_trim(request, remaining_length, operation);
       break;
     case RequestType::kFlush:
       operation.type = IoOperation::kFlush;

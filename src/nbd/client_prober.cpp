@@ -14,6 +14,15 @@ constexpr Duration kMediumPollInterval = std::chrono::milliseconds(1);
 constexpr uint32_t kMediumPollCount = 100;
 constexpr Duration kSlowPollInterval = std::chrono::milliseconds(20);
 
+// How long a probe for a long trim waits for the challenges of its other parts. With a delayed
+// acknowledgement, that is still below a home's first timeout.
+constexpr Duration kTrimProbeDelay = std::chrono::milliseconds(100);
+
+// Each of its parts can be challenged.
+bool is_long_trim(const Request& request) {
+  return request.type == RequestType::kTrim && request.length > kMaxRequestSize;
+}
+
 Duration get_poll_interval(uint32_t poll_count) {
   if (poll_count < kFastPollCount) return kFastPollInterval;
   return poll_count < kFastPollCount + kMediumPollCount ? kMediumPollInterval : kSlowPollInterval;
@@ -22,7 +31,7 @@ Duration get_poll_interval(uint32_t poll_count) {
 }  // namespace
 
 ClientProber::ClientProber(Reactor& reactor, AttachedVolume& volume, ReplyOutput& output,
-                           const Export& target, const RequestList& requests,
+                           const Export& target, RequestList& requests,
                            std::function<void()> handle_exhaustion)
     : reactor_(reactor),
       volume_(volume),
@@ -106,10 +115,23 @@ void ClientProber::poll_client() {
   ++poll_count_;
 }
 
+// A long trim whose reply has begun keeps the remaining bytes for its own challenges.
+bool ClientProber::is_probe_due() {
+  const Request* request = output_.next_request;
+  if (request != nullptr && is_long_trim(*request)) {
+    if (!writer_.list_challenged_requests().contains(request)) return false;
+    if (!trim_probe_time_) trim_probe_time_ = reactor_.get_time() + kTrimProbeDelay;
+    if (reactor_.get_time() < *trim_probe_time_) return false;
+  }
+  trim_probe_time_.reset();
+  return true;
+}
+
 // Only the magic number begins every reply. Further bytes commit the server to answering one write
-// first, and with success. A FUA write may wait for the pool, so it is chosen only as a last
-// resort.
+// first, and with success. A FUA write may wait for the pool, and a long trim may need many probes,
+// so those are chosen only as a last resort.
 bool ClientProber::send_probe() {
+  if (!is_probe_due()) return true;
   has_sent_probe_ = send_prefix_byte(output_, export_);
   if (has_sent_probe_) return true;
   const auto challenged_requests = writer_.list_challenged_requests();
@@ -123,14 +145,16 @@ bool ClientProber::send_probe() {
     handle_exhaustion();
     return false;
   }
-  auto next_request = std::ranges::find_if(
-      requests_, [&](const Request& request) { return !request.is_fua && is_challenged(request); });
+  auto next_request = std::ranges::find_if(requests_, [&](const Request& request) {
+    return !request.is_fua && !is_long_trim(request) && is_challenged(request);
+  });
   if (next_request == requests_.end() && std::ranges::all_of(requests_, is_challenged)) {
     next_request = requests_.begin();
   }
   if (next_request == requests_.end()) return true;
   record_probe("nbd.reply_committed");
   output_.next_request = &*next_request;
+  if (is_long_trim(*next_request)) next_request->enlarge_trim_parts();
   has_sent_probe_ = send_prefix_byte(output_, export_);
   return true;
 }

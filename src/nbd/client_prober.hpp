@@ -7,6 +7,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "frontend/attached_volume.hpp"
 #include "nbd/command.hpp"
@@ -19,7 +20,7 @@ class ClientProber {
   // `requests` are the connection's unfinished ones. `handle_exhaustion` runs if no byte is left
   // for a probe and no reply can follow. It may destroy the prober.
   ClientProber(Reactor& reactor, AttachedVolume& volume, ReplyOutput& output, const Export& target,
-               const RequestList& requests, std::function<void()> handle_exhaustion);
+               RequestList& requests, std::function<void()> handle_exhaustion);
 
   // The handshake's last reply, which `send_reply` sends, is the probe for the first evidence.
   void probe_with_handshake(const std::function<void()>& send_reply);
@@ -43,6 +44,7 @@ class ClientProber {
   void start_probe();
   void poll_client();
   void stop_polling();
+  bool is_probe_due();
   // Returns false if it has called handle_exhaustion_.
   bool send_probe();
 
@@ -51,10 +53,11 @@ class ClientProber {
   Writer& writer_;
   ReplyOutput& output_;
   const Export& export_;
-  const RequestList& requests_;
+  RequestList& requests_;
   const std::function<void()> handle_exhaustion_;
   bool is_handshake_unconfirmed_ = false;
   bool is_disconnecting_ = false;
+  std::optional<Timestamp> trim_probe_time_;  // Set while a long trim's probe is delayed.
 
   // Of the current probe.
   bool is_suspended_ = false;  // Until the next command, because no reply is due.

@@ -53,3 +53,33 @@ def test_tools_overwrite_each_other_through_a_crash(cluster, scratch_directory, 
     run_tool(*fio_options, "--name=reader", f"--uri={uris[1]}", "--rw=read", cwd=scratch_directory)
     assert_contents(cluster, "disk", image_path.read_bytes() + disk.read(FIO_SIZE, IMAGE_SIZE),
                     survivor)
+
+
+@pytest.mark.parametrize("trim_count", [1, 3])
+def test_longest_trims_over_tcp_complete_beside_a_writer_of_other_blocks(cluster, trim_count):
+    """The writer's blocks collide with the trims' in the homes, which challenge most parts."""
+    stride = 4096 * MIB
+    length = stride - 1024
+    fio_offset = trim_count * stride
+    cluster.create_volume("disk", fio_offset + 32 * MIB)
+    disk = open_disk(cluster, "disk")
+    block = b"a" * BLOCK_SIZE
+    offsets = [*range(0, fio_offset, MIB), fio_offset - BLOCK_SIZE]
+    for offset in offsets:
+        disk.write(block, offset)
+    with subprocess.Popen(["fio", "--name=writer", "--ioengine=nbd", "--rw=randwrite", "--thread",
+                           f"--uri={cluster.get_volume_uri('disk')}", f"--offset={fio_offset}",
+                           "--size=32M", "--iodepth=4", "--time_based", "--runtime=600"]) as fio:
+        try:
+            wait_until(lambda: any(disk.read(MIB, fio_offset)), "fio's first writes")
+            for cookie in [disk.handle.aio_trim(length, start + 512)
+                           for start in range(0, fio_offset, stride)]:
+                disk.wait_for_request(cookie)
+            assert fio.poll() is None
+        finally:
+            fio.kill()
+    expected = {start: block[:512].ljust(BLOCK_SIZE, b"\0")
+                for start in range(0, fio_offset, stride)}
+    expected[offsets[-1]] = block[:512].rjust(BLOCK_SIZE, b"\0")
+    for offset in offsets:
+        assert disk.read(BLOCK_SIZE, offset) == expected.get(offset, bytes(BLOCK_SIZE)), offset

@@ -38,8 +38,8 @@ IoStatus RequestExecutor::check_part(const Request& request) const {
   // These take no lock, so the homes of orphaned locks may send them.
   const bool uses_held_lock =
       request.part.write_span != 0 &&
-      (operation == PartOperation::kCheckLock || operation == PartOperation::kReadStaged ||
-       operation == PartOperation::kLockAndApply);
+      (operation == PartOperation::kCheckLock || operation == PartOperation::kConfirmLock ||
+       operation == PartOperation::kReadStaged || operation == PartOperation::kLockAndApply);
   // A loss in the pool ends an intent without a new epoch.
   if (!uses_held_lock && get_intent_outcome(map, intent) != IntentOutcome::kCompletes &&
       is_rule_enabled("refuse_lost_parts")) {

@@ -256,7 +256,12 @@ bool Intent::take_step() {
     case Phase::kCheckingOwnLock:
       return check_own_lock();
     case Phase::kCheckingLocks:
-      return run_parts(PartOperation::kCheckLock, value_.length, Phase::kLoadingPayload);
+      return run_parts(PartOperation::kCheckLock, value_.length,
+                       is_rule_enabled("orphan_confirms_locks") ? Phase::kConfirmingOrphanedLocks
+                                                                : Phase::kLoadingPayload);
+    // The lost coordinator may have confirmed only some, and this range may be lost as well.
+    case Phase::kConfirmingOrphanedLocks:
+      return run_parts(PartOperation::kConfirmLock, value_.length, Phase::kLoadingPayload);
     case Phase::kLoadingPayload:
       return run_parts(PartOperation::kReadPayload, value_.is_trim != 0 ? 0 : value_.length,
                        Phase::kApplying);

@@ -70,6 +70,7 @@ class Intent {
     kAwaitingFirstUnlock,
     kCheckingOwnLock,
     kCheckingLocks,
+    kConfirmingOrphanedLocks,
     kLoadingPayload,
     kApplying,
     kUnlockingAnchor,

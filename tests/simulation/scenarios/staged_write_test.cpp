@@ -129,6 +129,36 @@ TEST(OrphanedWrite, IsAtomicAfterAFaultOfItsNewCoordinator) {
   }
 }
 
+// The anchor has confirmed only the first of the other three locks. That lock's home applies the
+// second part, and is lost before the third.
+TEST(OrphanedWrite, WithTentativeLocksIsAtomicAfterTheLossOfItsNewCoordinator) {
+  for (const RequestType type : {kWrite, kTrim}) {
+    const auto script = [type](Scenario& scenario) {
+      scenario.run_admin_request({.operation = AdminOperation::kPauseBalancer});
+      const RequestPointer old_write = scenario.submit(0, kWrite, kBlock, kBlockCount);
+      scenario.wait_for(old_write);
+      scenario.flush(0);
+      scenario.run_for(kShortDelay);
+      FrameTrap& confirmation_trap = scenario.add_trap(
+          match_part_at(PartOperation::kConfirmLock, kNextBlock + kBlocksPerExtent));
+      FrameTrap& apply_trap =
+          scenario.add_trap(match_part_at(PartOperation::kLockAndApply, kBlock + kBlockCount - 1));
+      scenario.submit(0, type, kBlock, kBlockCount);
+      scenario.wait_for_trap(confirmation_trap);
+      scenario.run_for(kShortDelay);
+      scenario.restart_host(0);
+      destroy_caches(scenario, kBlock);
+      // The last part is not sent if it was lost with the anchor.
+      scenario.run_until([&] { return !apply_trap.held_streams.empty(); }, 4 * kFailureTimeout);
+      apply_trap.is_armed = false;
+      scenario.run_for(kShortDelay);
+      destroy_caches(scenario, kNextBlock);
+      check_surviving_parts(scenario, old_write);
+    };
+    run_scenario("orphan_confirms_locks", script, make_staged_write_options());
+  }
+}
+
 TEST(OrphanedWrite, CompletesAroundAStagedBlockThatIsDamagedOnBothReplicas) {
   const auto script = [](Scenario& scenario) {
     FrameTrap& trap = scenario.add_trap(match_part_frames(PartOperation::kReadStaged));

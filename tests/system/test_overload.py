@@ -3,16 +3,18 @@
 import ctypes
 import os
 import re
+import signal
 import struct
 from pathlib import Path
 
 import pytest
 
 from harness import wait_until
-from library_host import Host, call_function, open_handle
+from harness.disk import Disk
+from library_host import WRITE_FUA, Host, call_function, open_handle
 from native_client import IO_REPLY, IO_REQUEST, NativeClient, encode_frame, get_shard_address
 from node_metrics import list_values
-from volume_data import MIB
+from volume_data import LONG_FAILURE_TIMEOUT, MIB, assert_contents
 
 MAX_HEAP_SIZE = 256 * MIB
 BULK_WRITE_LIMIT = 64 * MIB
@@ -69,6 +71,58 @@ def test_writes_of_many_hosts_complete_within_the_heap_bound(start_cluster, libr
         for volume in volumes[index]:
             library.symblock_close_volume(volume)
         host.close()
+
+
+@pytest.mark.parametrize("policy, flags", [("write-back", WRITE_FUA), ("write-through", 0)])
+@pytest.mark.parametrize("host_count, write_size", [(48, MIB), (6, 32 * MIB)])
+def test_writes_in_progress_at_a_pool_failure_leave_memory_to_other_volumes(
+        start_cluster, library, policy, flags, host_count, write_size):
+    cluster = start_cluster(controllers=2, cache_size="512M", pool_nodes=2, pool_capacity="2G",
+                            failure_timeout=LONG_FAILURE_TIMEOUT)
+    cluster.run_command("balancer", "pause")
+    cluster.wait_for_health()
+    depth = max(1, 4 * MIB // write_size)
+    cluster.create_volume("disk", host_count * depth * write_size, policy)
+    cluster.create_volume("other", 32 * MIB)
+    other_disk = Disk(cluster.get_volume_uri("other"))
+    other_disk.write(bytes(32 * MIB))
+    hosts = [Host(library, cluster.directory / "client.toml", depth) for _ in range(host_count)]
+    data, results = os.urandom(write_size), []
+
+    def poll_hosts():
+        for host in hosts:
+            results.extend(result for _, result in host.poll_completions(depth, 0))
+
+    def list_operation_counts():
+        return list_values(cluster, "host_operations_total", role="controller")
+
+    def is_memory_full():
+        poll_hosts()
+        return any((count - initial_count) * write_size >= BULK_WRITE_LIMIT
+                   for count, initial_count in zip(list_operation_counts(), initial_counts))
+
+    initial_counts = list_operation_counts()
+    cluster.send_signal("pool-1", signal.SIGSTOP)
+    for index in range(host_count * depth):
+        hosts[index // depth].submit_write_with_flags(index * write_size, data, flags, index)
+    try:
+        wait_until(is_memory_full, "started writes to fill a shard's memory")
+        cluster.kill_nodes("pool-1")
+        other_data = os.urandom(32 * MIB)
+        for offset in range(0, len(other_data), 2 * MIB):
+            cookie = other_disk.submit_write(other_data[offset:offset + 2 * MIB], offset)
+            wait_until(lambda: poll_hosts() or other_disk.poll_request(cookie, 0.01),
+                       "a write of the other volume")
+        assert results == []
+    finally:
+        cluster.kill_nodes("pool-1")
+        cluster.start_node("pool-1")
+        wait_until(lambda: poll_hosts() or len(results) == host_count * depth, "all writes")
+    assert set(results) == {0}
+    for host in hosts:
+        host.close()
+    assert_contents(cluster, "disk", data * (host_count * depth))
+    assert_contents(cluster, "other", other_data)
 
 
 @pytest.mark.parametrize("length", [32 * MIB, 2**32 - 512])

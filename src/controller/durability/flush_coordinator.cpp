@@ -46,6 +46,10 @@ void FlushCoordinator::start_flush(const FlushRequest& request) {
   const uint64_t tag = next_tag_++;
   PendingFlush& flush = flushes_[tag] = {.request = request, .action = FlushAction::kDestage};
   if (request.blocks) {
+    // The write's payload is in the caches by now, and its flush may wait long for a pool node.
+    if (is_rule_enabled("charge_fua_flush_as_flush")) {
+      context_.admission.set_memory_class(flush.request.reply, MemoryClass::kFlush);
+    }
     KeyRanges ranges;
     for (const RangePiece& piece : list_range_pieces(context_.get_map(), *request.blocks)) {
       ranges.emplace_back(piece.key, piece.key + piece.block_count - 1);

@@ -94,6 +94,11 @@ void SliceHome::handle_new_space() {
   schedule_full_run();
 }
 
+void SliceHome::release_blocked_writes() {
+  committer_.release_blocked_writes();
+  intents_.release_blocked_writes();
+}
+
 void SliceHome::update_shard_state() {
   const size_t dirty_count = cache.get_dirty_count();
   if (dirty_count > reported_dirty_count_) {

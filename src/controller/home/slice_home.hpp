@@ -51,6 +51,8 @@ class SliceHome final : public HomeContext {
   // Runs for every home, at every kSweepTickCount-th tick.
   void handle_sweep();
   void handle_new_space();
+  // See MemoryBudgetHandler.
+  void release_blocked_writes();
   // Does whatever the events since the last run have made possible.
   void run_components();
 

@@ -56,6 +56,8 @@ class Intent {
 
   // Takes every step that is possible now. Returns true once the intent is finished.
   bool advance();
+  // Frees the request's admitted memory if the write cannot end before a node returns.
+  void release_blocked_write();
 
  private:
   enum class Phase : uint8_t {
@@ -102,6 +104,8 @@ class Intent {
   }
   [[nodiscard]] ByteSpan get_payload() const;
   [[nodiscard]] const LockValue* find_anchor_lock() const;
+  // Whether a part has no home, or needs replicas that cannot be written.
+  [[nodiscard]] bool is_blocked() const;
   void adopt_lock(const LockValue& lock);
   void claim_pool_space();
   void enter_phase(Phase phase);

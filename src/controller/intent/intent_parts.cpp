@@ -5,6 +5,7 @@
 #include "base/test_hooks.hpp"
 #include "controller/home/slice_home.hpp"
 #include "controller/intent/intent.hpp"
+#include "controller/intent/range_pieces.hpp"
 #include "controller/shard_context.hpp"
 
 namespace symblock {
@@ -13,6 +14,30 @@ namespace {
 constexpr size_t kMaxPipelinedPartCount = 64;
 
 }  // namespace
+
+bool Intent::is_blocked() const {
+  const ClusterMap& map = home_.shard.get_map();
+  const auto* volume = home_.shard.router.find_volume(value_.id.volume_id);
+  const bool needs_pool =
+      value_.is_trim != 0 || request_->is_fua() || (volume != nullptr && !volume->may_cache_writes);
+  const auto is_piece_blocked = [&](const RangePiece& piece) {
+    const Slice& slice = map.get_slice(piece.key);
+    return !slice.home || ((needs_pool || !slice.mirror) && !home_.shard.pool.can_write(piece.key));
+  };
+  return std::ranges::any_of(list_range_pieces(map, get_write_range()), is_piece_blocked);
+}
+
+// A confirmed write keeps its payload, as a resumed intent does. No other write gets that far
+// while its parts are blocked, so those payloads are at most what was admitted at the failure.
+void Intent::release_blocked_write() {
+  if (request_ == nullptr || !is_blocked()) return;
+  record_probe("controller.blocked_intent_released");
+  if (phase_ > Phase::kAwaitingConfirmation) {
+    return home_.shard.admission.set_memory_class(request_->reply, MemoryClass::kNone);
+  }
+  refuse_request(IoStatus::kRetry);
+  home_.schedule_full_run();
+}
 
 uint32_t Intent::choose_part_length(PartOperation operation, uint32_t position) const {
   const uint32_t remaining_length = value_.length - position;

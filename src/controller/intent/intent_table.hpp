@@ -21,6 +21,9 @@ class IntentTable {
   void advance_intents();
   // Moves the unanswered requests to `requests`.
   void close(RequestQueue& requests);
+  void release_blocked_writes() {
+    for (const auto& intent : intents_) intent->release_blocked_write();
+  }
 
   [[nodiscard]] bool is_idle() const { return intents_.empty() && unresumed_volumes_.empty(); }
   // Adds the unfinished intents of revoked sessions, and those that may not be known yet.

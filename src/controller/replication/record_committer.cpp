@@ -247,6 +247,16 @@ void RecordCommitter::restart_pool_writes() {
   for (auto& [volume_id, queue] : queues_) restart_queue(queue);
 }
 
+// Such a record is only in the cache, and in no output to a mirror or a pool node.
+void RecordCommitter::release_blocked_writes() {
+  if (queues_.empty() || writer_.can_send()) return;
+  for (const auto& [volume_id, queue] : queues_) {
+    for (LogRecord* record : queue.records) {
+      home_.shard.admission.set_memory_class(record->state.reply, MemoryClass::kNone);
+    }
+  }
+}
+
 // The records of the current attempt stay in the log until this reply, unless the home closes.
 void RecordCommitter::finish_write(VolumeId volume_id, uint64_t attempt_id,
                                    const std::vector<LogRecord*>& records, PoolStatus status) {

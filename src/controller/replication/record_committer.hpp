@@ -23,6 +23,8 @@ class RecordCommitter {
   void announce_early_commits();
   // Sends the waiting records again. Call it when some need the pool that did not before.
   void restart_pool_writes();
+  // Frees the admitted memory of the records that wait for replicas that cannot be written.
+  void release_blocked_writes();
 
  private:
   // A volume's replicated records, from the first that waits for the pool.

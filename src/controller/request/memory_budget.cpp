@@ -235,6 +235,7 @@ void MemoryBudget::handle_tick() {
       pool.progress_tick = tick_;
     } else if (tick_ - pool.progress_tick >= kStallTickCount) {
       pool.progress_tick = tick_;
+      if (is_rule_enabled("release_blocked_writes")) handler_.release_blocked_writes();
       return_waiting_requests(static_cast<MemoryClass>(index));
     }
   }

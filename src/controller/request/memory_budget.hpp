@@ -56,6 +56,8 @@ class MemoryBudgetHandler {
   virtual void for_each_waiting_request(const std::function<void(Request&)>& visit) = 0;
   // Answers such a request with kRetry.
   virtual void return_request(Request& request) = 0;
+  // Frees the memory of the writes that have started, and cannot end before a node returns.
+  virtual void release_blocked_writes() = 0;
 };
 
 class MemoryBudget {

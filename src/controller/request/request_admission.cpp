@@ -6,6 +6,7 @@
 
 #include "base/test_hooks.hpp"
 #include "controller/home/held_writes.hpp"
+#include "controller/home/slice_home.hpp"
 #include "controller/shard_context.hpp"
 
 namespace symblock {
@@ -264,6 +265,22 @@ void RequestAdmission::for_each_waiting_request(const std::function<void(Request
 void RequestAdmission::return_request(Request& request) {
   context_.router.send_reply(std::exchange(request.reply, {}), IoStatus::kRetry);
   context_.has_lost_requester = true;
+}
+
+void RequestAdmission::release_blocked_writes() {
+  for (SliceHome* home : context_.slices.get_homes()) home->release_blocked_writes();
+}
+
+void RequestAdmission::set_memory_class(ReplyTarget& target, MemoryClass memory_class) {
+  const auto old_class = static_cast<MemoryClass>(target.memory_class);
+  if (old_class == MemoryClass::kNone || old_class == memory_class || !is_connected(target)) return;
+  MemoryAccount& account = *requesters_.at(target.channel_id).account;
+  budget_.remove_memory(account, old_class, MemoryBudget::kAdmitted,
+                        MemoryBudget::get_request_size(old_class, target.cost));
+  target.memory_class = static_cast<uint32_t>(memory_class);
+  if (memory_class == MemoryClass::kNone) return;
+  budget_.add_memory(account, memory_class, MemoryBudget::kAdmitted,
+                     MemoryBudget::get_request_size(memory_class, target.cost));
 }
 
 void RequestAdmission::charge_credits(Requester& requester, const ReplyTarget& reply,

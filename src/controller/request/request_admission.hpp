@@ -49,6 +49,8 @@ class RequestAdmission final : private MemoryBudgetHandler {
   bool charge_request(const IoRequest& header, RequestArrival& arrival, bool is_part = false);
   // Returns false for a violation of the protocol.
   bool cancel_reservation(Channel& channel, ByteSpan body);
+  // Charges an admitted request to `memory_class` from now on. With kNone it counts nothing.
+  void set_memory_class(ReplyTarget& target, MemoryClass memory_class);
   // Adds the credits to `reply`. Returns the `body_size` bytes after it for the caller to fill, or
   // null if the requester is gone.
   std::byte* send_reply(const ReplyTarget& target, IoReply reply, size_t body_size);
@@ -82,6 +84,7 @@ class RequestAdmission final : private MemoryBudgetHandler {
   void close_stalled_channel(Channel& channel) override;
   void for_each_waiting_request(const std::function<void(Request&)>& visit) override;
   void return_request(Request& request) override;
+  void release_blocked_writes() override;
 
   Requester& get_or_add_requester(Channel& channel);
   [[nodiscard]] ReplyTarget make_reply_target(const Channel& channel,

@@ -174,6 +174,91 @@ TEST(Admission, WritesThatWaitForThePoolLeaveMemoryToOtherVolumes) {
                          "script: expected each write within 200 ms");
 }
 
+// `start_writes` leaves a bulk write waiting for a node, at the home of kBlock in a new volume with
+// `policy`. A write of another volume then needs all of that shard's memory for bulk writes.
+void expect_memory_beside_blocked_writes(std::string_view rule, WritePolicy policy,
+                                         const std::function<void(Scenario&)>& start_writes,
+                                         uint32_t controller_count = 3) {
+  ClusterOptions options = make_admission_options(2);
+  options.pool_count = 2;
+  options.controller_count = controller_count;
+  const auto script = [&](Scenario& scenario) {
+    scenario.use_new_volume(WritePolicy::kWriteBack);
+    const Volume other_volume = scenario.volume;
+    scenario.use_new_volume(policy);
+    start_writes(scenario);
+    const SimulatedNode& home = scenario.get_home();
+    scenario.run_for(kShortDelay);
+    Scenario::require(!scenario.get_host(0).get_pending_requests().empty(), "a blocked write");
+    scenario.volume = other_volume;
+    uint64_t block = 0;
+    while (!scenario.get_slice(block).mirror || &scenario.get_home(block) != &home) {
+      block += kBlocksPerExtent;
+    }
+    const RequestPointer write = scenario.submit(1, RequestType::kWrite, block, kBlocksPerExtent);
+    Scenario::require(scenario.run_until([&] { return write->is_complete; }, 500ms),
+                      "the other volume's write within 500 ms");
+    scenario.finish_scenario();
+  };
+  run_scenario({}, script, options);
+  EXPECT_EQ(run_script(script, options, 1, rule),
+            "script: expected the other volume's write within 500 ms");
+}
+
+// Kills a pool node while a write of host 0 is in transit to it.
+void kill_replica_during_write(Scenario& scenario, uint64_t block, uint64_t block_count,
+                               bool is_fua) {
+  SimulatedNode& replica = scenario.get_node("pool-1");
+  FrameTrap& trap =
+      scenario.add_trap(match_frames(MessageType::kPoolWrite, {}, replica.get_host()));
+  if (is_fua) {
+    scenario.submit_fua_write(0, block, block_count);
+  } else {
+    scenario.submit(0, RequestType::kWrite, block, block_count);
+  }
+  scenario.wait_for_trap(trap);
+  replica.kill();
+  scenario.wait_for_eviction(replica);
+  scenario.release_trap(trap);
+}
+
+TEST(Admission, FuaWriteThatWaitsForItsFlushLeavesMemoryToOtherVolumes) {
+  expect_memory_beside_blocked_writes(
+      "charge_fua_flush_as_flush", WritePolicy::kWriteBack,
+      [](Scenario& scenario) { kill_replica_during_write(scenario, 0, kBulkBlockCount, true); });
+}
+
+TEST(Admission, LoggedWriteThatWaitsForThePoolLeavesMemoryToOtherVolumes) {
+  expect_memory_beside_blocked_writes(
+      "release_blocked_writes", WritePolicy::kWriteThrough,
+      [](Scenario& scenario) { kill_replica_during_write(scenario, 0, kBulkBlockCount, false); });
+}
+
+TEST(Admission, WriteAcrossSlicesThatWaitsForThePoolLeavesMemoryToOtherVolumes) {
+  expect_memory_beside_blocked_writes(
+      "release_blocked_writes", WritePolicy::kWriteThrough, [](Scenario& scenario) {
+        kill_replica_during_write(scenario, kBlock, kBulkBlockCount, false);
+      });
+}
+
+TEST(Admission, WriteIntoAnOfflineSliceLeavesMemoryToOtherVolumes) {
+  const auto start_write = [](Scenario& scenario) {
+    while (scenario.get_slice(kNextBlock).mirror->shard == scenario.get_slice().home->shard) {
+      scenario.use_new_volume(WritePolicy::kWriteBack);
+    }
+    scenario.write(0, kNextBlock);
+    const Slice slice = scenario.get_slice(kNextBlock);
+    scenario.get_node(slice.home->shard).kill();
+    scenario.get_node(slice.mirror->shard).kill();
+    scenario.wait_until("the slice is offline",
+                        [&] { return !scenario.get_slice(kNextBlock).home; });
+    scenario.run_for(10 * kFailureTimeout);
+    scenario.submit(0, RequestType::kWrite, kBlock, kBulkBlockCount);
+  };
+  expect_memory_beside_blocked_writes("release_blocked_writes", WritePolicy::kWriteBack,
+                                      start_write, 6);
+}
+
 TEST(Admission, WriteThatNeedsAllMemoryIsNotOvertakenForEver) {
   constexpr uint32_t kHostCount = 6;
   const auto script = [](Scenario& scenario) {

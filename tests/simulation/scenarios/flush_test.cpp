@@ -84,15 +84,35 @@ void change_slice(Scenario& scenario, FlushedSliceChange change, uint64_t block)
   scenario.wait_until("the slice changes", [&] { return scenario.get_slice(block) != initial; });
 }
 
+void move_all_homes(Scenario& scenario, ShardId target) {
+  const MapPointer map = scenario.get_map();
+  for (const Slice& slice : map->get_slices()) {
+    const auto get_slice = [&] { return scenario.get_map()->get_slice(slice.first_key); };
+    if (slice.home->shard == target) continue;
+    if (slice.mirror->shard != target) scenario.propose(make_forced_copy(slice.first_key, target));
+    scenario.wait_until("the target is the mirror",
+                        [&] { return get_slice().mirror->shard == target; });
+    scenario.propose(make_forced_swap(slice.first_key));
+    scenario.wait_until("the target is the home",
+                        [&] { return get_slice().home->shard == target; });
+  }
+}
+
 class ChangeDuringFlush : public testing::TestWithParam<FlushedSliceChange> {};
 
-// With some seeds, a controller that has a copy of the slice also coordinates the flush.
+// A host may pick any home as the coordinator, unless one shard is the home of every slice.
 TEST_P(ChangeDuringFlush, LosesNoCoveredWrite) {
   for (const MessageType delayed_type :
        {MessageType::kShardFlush, MessageType::kPoolWrite, MessageType::kPoolReply}) {
-    for (const uint64_t block : {kBlock, kNextBlock + 1}) {
-      SCOPED_TRACE(fmt::format("message type {}, block {}", static_cast<int>(delayed_type), block));
+    for (const auto& [block, is_home_coordinator] :
+         {std::pair(kBlock, true), std::pair(kBlock, false), std::pair(kNextBlock + 1, false)}) {
+      SCOPED_TRACE(fmt::format("message type {}, block {}, is_home_coordinator {}",
+                               static_cast<int>(delayed_type), block, is_home_coordinator));
       run_scenario({}, [&](Scenario& scenario) {
+        if (is_home_coordinator) {
+          move_all_homes(scenario, scenario.get_shard(scenario.get_home()));
+          scenario.refresh_host_maps();
+        }
         if (GetParam() == FlushedSliceChange::kMerge) {
           change_slice(scenario, FlushedSliceChange::kSplit, block);
           scenario.wait_until("the slice is split", [&] {
@@ -124,20 +144,6 @@ INSTANTIATE_TEST_SUITE_P(Flush, ChangeDuringFlush,
                                               "Restart"})
                                .at(parameter.index);
                          });
-
-void move_all_homes(Scenario& scenario, ShardId target) {
-  const MapPointer map = scenario.get_map();
-  for (const Slice& slice : map->get_slices()) {
-    const auto get_slice = [&] { return scenario.get_map()->get_slice(slice.first_key); };
-    if (slice.home->shard == target) continue;
-    if (slice.mirror->shard != target) scenario.propose(make_forced_copy(slice.first_key, target));
-    scenario.wait_until("the target is the mirror",
-                        [&] { return get_slice().mirror->shard == target; });
-    scenario.propose(make_forced_swap(slice.first_key));
-    scenario.wait_until("the target is the home",
-                        [&] { return get_slice().home->shard == target; });
-  }
-}
 
 // Host 0 is isolated with the former home. Its flush must not succeed for the write of host 1.
 void flush_after_successors_write(Scenario& scenario) {

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "map/drain_transitions.hpp"
+#include "simulation/scenarios/expected_failure.hpp"
 #include "simulation/scenarios/scenario.hpp"
 
 namespace symblock::simulation {
@@ -67,15 +68,18 @@ void pause_repeatedly(Scenario& scenario, SimulatedNode& node, Duration pause_ti
   }
 }
 
-// Runs one seed, because each script covers many seconds.
-void run_under_load(const std::function<void(Scenario&)>& script,
-                    const ClusterOptions& options = make_default_timeout_options()) {
-  const auto run_steps = [&](Scenario& scenario) {
+std::function<void(Scenario&)> add_warmup(const std::function<void(Scenario&)>& script) {
+  return [script](Scenario& scenario) {
     write_for(scenario, kWarmupTime);
     script(scenario);
     scenario.finish_scenario();
   };
-  EXPECT_EQ(run_script(run_steps, options, 1), "");
+}
+
+// Runs one seed, because each script covers many seconds.
+void run_under_load(const std::function<void(Scenario&)>& script,
+                    const ClusterOptions& options = make_default_timeout_options()) {
+  EXPECT_EQ(run_script(add_warmup(script), options, 1), "");
 }
 
 TEST(SlowNode, ControllerWithADelayedLinkIsDrainedUntilItRecovers) {
@@ -91,28 +95,41 @@ TEST(SlowNode, ControllerWithADelayedLinkIsDrainedUntilItRecovers) {
   });
 }
 
-TEST(SlowNode, ControllerThatLosesDatagramsToHostsIsDrained) {
+// Reads from all slices for 4 s, while the home of kBlock loses 5% of its datagrams to hosts.
+void read_with_lost_replies(Duration read_interval, Scenario& scenario) {
+  SimulatedNode& node = scenario.get_home();
+  DatagramNetwork& network = scenario.get_network().get_datagrams();
+  network.set_filter([&](const Datagram& datagram) {
+    return datagram.source_host != node.get_host() ||
+           std::ranges::count(scenario.get_nodes(), network.get_host(datagram.destination),
+                              &SimulatedNode::get_host) != 0 ||
+           !scenario.get_world().get_random().draw_chance(0.05);
+  });
+  const uint64_t read_count = 4s / read_interval;
+  for (uint64_t step = 0; step < read_count; ++step) {
+    scenario.submit(step % 3, RequestType::kRead,
+                    step * kBlocksPerExtent % (scenario.volume.size / kBlockSize));
+    scenario.run_for(read_interval);
+  }
+  network.set_filter({});
+  require_sole_drain(scenario, node);
+}
+
+ClusterOptions make_lost_reply_options() {
   ClusterOptions options = make_default_timeout_options();
   options.control.slow_drain.min_resume_delay = 5s;
-  const auto script = [](Scenario& scenario) {
-    SimulatedNode& node = scenario.get_home();
-    DatagramNetwork& network = scenario.get_network().get_datagrams();
-    network.set_filter([&](const Datagram& datagram) {
-      return datagram.source_host != node.get_host() ||
-             std::ranges::count(scenario.get_nodes(), network.get_host(datagram.destination),
-                                &SimulatedNode::get_host) != 0 ||
-             !scenario.get_world().get_random().draw_chance(0.05);
-    });
-    // A slow window needs 5 losses, which a quarter of this rate gives only with some seeds.
-    for (uint64_t step = 0; step < 16000; ++step) {
-      scenario.submit(step % 3, RequestType::kRead,
-                      step * kBlocksPerExtent % (scenario.volume.size / kBlockSize));
-      scenario.run_for(250us);
-    }
-    network.set_filter({});
-    require_sole_drain(scenario, node);
-  };
-  run_under_load(script, options);
+  return options;
+}
+
+TEST(SlowNode, BusyControllerThatLosesDatagramsToHostsIsDrained) {
+  run_under_load(std::bind_front(read_with_lost_replies, 250us), make_lost_reply_options());
+}
+
+// Expected to fail: a slow window needs 5 losses, and 250 replies per second often have fewer.
+TEST(SlowNode, ControllerThatLosesDatagramsToHostsIsDrained) {
+  expect_known_failure("is not drained as slow",
+                       add_warmup(std::bind_front(read_with_lost_replies, 1ms)),
+                       make_lost_reply_options());
 }
 
 TEST(SlowNode, PlannerWithShortPausesIsDrained) {

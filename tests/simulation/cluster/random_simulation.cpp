@@ -89,6 +89,13 @@ ClusterOptions draw_cluster_options(uint64_t seed) {
   return options;
 }
 
+bool has_request_memory(const SimulatedNode& node) {
+  return node.is_running() &&
+         std::ranges::any_of(node.get_metrics(), [](const ShardMetrics& shard) {
+           return shard.admitted_bytes != 0 || shard.unadmitted_request_count != 0;
+         });
+}
+
 void check_final_state(SimulatedCluster& cluster, RandomWorkload& workload, FaultInjector& faults) {
   faults.recover_cluster();
   workload.set_paused(true);
@@ -105,6 +112,8 @@ void check_final_state(SimulatedCluster& cluster, RandomWorkload& workload, Faul
   cluster.poll_until("the cluster is healthy",
                      [&] { return summarize_health(*cluster.get_map()).health == Health::kOk; });
   cluster.check_history();
+  cluster.poll_until("no shard has admitted memory or tickets",
+                     [&] { return std::ranges::none_of(cluster.get_nodes(), has_request_memory); });
 }
 
 void run_simulation(SimulatedCluster& cluster, bool has_faults) {

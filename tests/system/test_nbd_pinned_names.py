@@ -72,10 +72,15 @@ def test_first_write_of_a_newer_connection_ends_the_writes_of_older_ones(cluster
     other_disk.write(b"c" * BLOCK_SIZE)
 
 
-@pytest.mark.parametrize("is_old_server_paused", [False, True])
-def test_write_that_a_proxy_delays_replaces_no_later_write(cluster, is_old_server_paused):
-    """The proxy keeps the old connection open, and delivers its write after the newer one's."""
-    cluster.create_volume("disk", MIB)
+@pytest.mark.parametrize("is_old_server_paused, early_size", [
+    (False, 0), (False, 100), (True, 0), (True, 100), (True, 28 + 2 * BLOCK_SIZE)])
+@pytest.mark.parametrize("offset", [0, MIB - BLOCK_SIZE], ids=["one_extent", "two_extents"])
+def test_write_that_a_proxy_delays_replaces_no_later_write(cluster, is_old_server_paused,
+                                                           early_size, offset):
+    """The old connection stays open. Only early_size bytes of its write precede the newer one."""
+    old_write = (struct.pack(">IHHQQI", 0x25609513, 0, 1, 1, offset, 2 * BLOCK_SIZE)
+                 + b"a" * 2 * BLOCK_SIZE)
+    cluster.create_volume("disk", 2 * MIB)
     name = get_pinned_name(cluster).encode()
     address = urlsplit(cluster.get_node("agent").nbd_uri)
     with (socket.create_connection((address.hostname, address.port), timeout=60) as proxy,
@@ -83,13 +88,13 @@ def test_write_that_a_proxy_delays_replaces_no_later_write(cluster, is_old_serve
         proxy.sendall(struct.pack(">I8sII", 3, b"IHAVEOPT", 1, len(name)) + name)
         assert len(replies.read(18 + 10)) == 18 + 10  # The greeting and the export.
         with cluster.pause_node("agent") if is_old_server_paused else contextlib.nullcontext():
+            proxy.sendall(old_write[:early_size])
             disk = open_disk(cluster, name.decode(), "controller-2")
-            disk.write(b"b" * BLOCK_SIZE)
-            proxy.sendall(struct.pack(">IHHQQI", 0x25609513, 0, 1, 1, 0, BLOCK_SIZE)
-                          + b"a" * BLOCK_SIZE)
+            disk.write(b"b" * BLOCK_SIZE, offset)
+            proxy.sendall(old_write[early_size:])
         with contextlib.suppress(ConnectionError):
             assert replies.read(8)[4:] != bytes(4), "the delayed write has succeeded"
-    assert disk.read(BLOCK_SIZE) == b"b" * BLOCK_SIZE
+    assert disk.read(2 * BLOCK_SIZE, offset) == b"b" * BLOCK_SIZE + bytes(BLOCK_SIZE)
 
 
 def test_pinned_name_needs_the_grant_from_before_it(cluster):

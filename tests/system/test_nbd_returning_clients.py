@@ -143,6 +143,8 @@ def test_disconnection_of_a_client_that_has_reconnected_by_a_pinned_name_leaves_
         disk = Disk(get_uri(pinned_name))
         disk.write(b"x" * BLOCK_SIZE)
         disk.handle.shutdown()
+        wait_for_disconnection(cluster)
+        assert cluster.run_query("volume", "detach", "disk")["marks"] == []
         cluster.run_command("volume", "rename", "disk", "old")
         reuse_name(cluster)
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "management/command_error.hpp"
+
 namespace symblock {
 namespace {
 
@@ -20,16 +22,23 @@ void add_attach_command(CLI::App& noun, CommandOptions& client) {
 
 void add_detach_command(CLI::App& noun, CommandOptions& client) {
   const auto names = std::make_shared<std::vector<std::string>>();
-  const auto detach_clients = [names, &client](ClusterConnection& connection) {
-    const MarkList marks = detach_names(connection, *names);
-    if (!client.is_json) return;
+  const auto selects_deleted = std::make_shared<bool>();
+  const auto detach_clients = [names, selects_deleted, &client](ClusterConnection& connection) {
+    if (names->empty() && !*selects_deleted) throw UsageError("NAME or --deleted is required");
+    const MarkList marks =
+        *selects_deleted ? detach_deleted_volumes(connection) : detach_names(connection, *names);
+    if (!client.is_json) {
+      if (*selects_deleted) print_marks(marks);
+      return;
+    }
     print_json({{"map_version", connection.get_map()->version}, {"marks", describe_marks(marks)}});
   };
-  add_client_command(noun, "detach",
-                     "Erase the marks of NBD clients that were interrupted and have been stopped",
-                     client, detach_clients)
-      .add_option("NAME", *names, "The volumes, or the names that the clients used")
-      ->required();
+  CLI::App& command = add_client_command(
+      noun, "detach", "Erase the marks of NBD clients that were interrupted and have been stopped",
+      client, detach_clients);
+  command.add_flag("--deleted", *selects_deleted, "Select all deleted volumes")
+      ->excludes(
+          command.add_option("NAME", *names, "The volumes, or the names that the clients used"));
 }
 
 }  // namespace

@@ -65,7 +65,7 @@ Result<void> AttachedVolume::check_name(const ClusterMap& map, const Attachment*
     return make_error(ENOSPC,
                       "cannot attach volume {:?}: its grant has just changed, or there are {} "
                       "attachments, or {} of this host; 'symblock volume detach' erases "
-                      "interrupted ones",
+                      "interrupted ones, and with --deleted those of all deleted volumes",
                       target_.export_name, kMaxAttachmentCount, kMaxHostAttachmentCount);
   }
   return {};

@@ -86,6 +86,19 @@ MarkList detach_names(ClusterConnection& connection, const std::vector<std::stri
   return marks;
 }
 
+MarkList detach_deleted_volumes(ClusterConnection& connection) {
+  connection.require_administrator();
+  const MapPointer map = connection.apply_change({.operation = AdminOperation::kFetchMap});
+  std::vector<VolumeId> deleted_ids;
+  for (const auto& [id, attachment] : *map->attachments) {
+    if (map->find_volume(attachment.volume_id) != nullptr) continue;
+    deleted_ids.push_back(attachment.volume_id);
+  }
+  MarkList marks = list_volume_marks(*map, deleted_ids);
+  erase_marks(connection, marks);
+  return marks;
+}
+
 std::string issue_pinned_name(ClusterConnection& connection, const std::string& volume_name) {
   const MapPointer map = connection.fetch_map();
   const Volume& volume = require_volume(*map, volume_name, connection.get_host_name());

@@ -34,8 +34,10 @@ void erase_marks(ClusterConnection& connection, MarkList& marks);
 // Erases and returns the marks whose export name, or whose volume's name, is among `names`. Fails
 // if a name is unknown, or if the names have attachments, but only connected ones.
 MarkList detach_names(ClusterConnection& connection, const std::vector<std::string>& names);
+// Erases and returns the marks of all deleted volumes.
+MarkList detach_deleted_volumes(ClusterConnection& connection);
 
-// Returns a pinned name that differs from those of all calls that have finished.
+// Returns a pinned name that no other call returns.
 std::string issue_pinned_name(ClusterConnection& connection, const std::string& volume_name);
 
 }  // namespace symblock

@@ -204,6 +204,24 @@ def test_detach_erases_only_ended_connections_of_known_names(cluster):
     assert_name_reserved_until_detach(cluster)
 
 
+def test_detach_finds_the_marks_of_deleted_volumes_without_their_names(cluster):
+    cluster.run_command("volume", "create", "disk", "kept", "connected", "--size", MIB)
+    disks = [open_disk(cluster, name) for name in ("disk", "kept")]
+    cluster.kill_nodes("agent")
+    cluster.start()
+    disks.append(open_disk(cluster, "connected"))
+    cluster.run_command("volume", "delete", "disk")
+    cluster.run_command("volume", "delete", "connected", "--detach")
+    for arguments in ([], ["--deleted", "kept"]):
+        cluster.run_command("volume", "detach", *arguments, expected_status=2)
+    reuse_name(cluster, expected_status=1)
+    marks = cluster.run_query("volume", "detach", "--deleted")["marks"]
+    assert [(mark["export_name"], mark["is_erased"]) for mark in marks] == [("disk", True)]
+    reuse_name(cluster)
+    assert cluster.get_error("volume", "create", "connected", "--size", MIB)["code"] == "in_use"
+    assert len(cluster.run_query("volume", "detach", "kept")["marks"]) == 1
+
+
 def test_detach_names_the_session_of_a_dead_agent(cluster):
     cluster.create_volume("disk", MIB)
     with run_agent(cluster.create_host("host", "disk")) as get_uri:

@@ -4,6 +4,7 @@
 
 #include <cerrno>
 
+#include "simulation/scenarios/expected_failure.hpp"
 #include "simulation/scenarios/scenario.hpp"
 
 namespace symblock::simulation {
@@ -23,6 +24,22 @@ TEST(FullFileSystem, AllocationsSucceedWhileSomeCommitsFail) {
   ClusterOptions options = make_scenario_options();
   options.disk_size = kMinPoolShardCapacity;
   run_scenario("pool.expect_file_system_space", script, options);
+}
+
+// Expected to fail: a trim needs a commit, although it would free space.
+TEST(FullFileSystem, TrimAcrossSlicesSucceeds) {
+  ClusterOptions options = make_scenario_options();
+  options.pool_count = 2;
+  options.may_fill_file_system = true;
+  const auto script = [](Scenario& scenario) {
+    scenario.wait_for(scenario.submit_fua_write(0, kBlock, 2));
+    scenario.get_replica(0).get_disks().front().get_options() = {.write_error_probability = 1,
+                                                                 .error_code = ENOSPC};
+    const RequestPointer trim = scenario.submit(0, RequestType::kTrim, kBlock, 2);
+    scenario.run_until([&] { return trim->is_complete; }, 5s);
+    Scenario::require(trim->is_complete && trim->error == 0, "a successful trim");
+  };
+  expect_known_failure("a successful trim", script, options);
 }
 
 void read_dirty_slice_after_restart(Scenario& scenario) {

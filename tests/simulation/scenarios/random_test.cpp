@@ -1,6 +1,5 @@
 // The quick set of random simulations.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "simulation/cluster/seed_runner.hpp"
@@ -37,18 +36,10 @@ TEST(Random, IsolatedFaultsKeepThePromises) { check_seeds(kFirstIsolatedFaultSee
 
 TEST(Random, PrefilledPoolKeepsThePromises) { check_seeds(kFirstPrefilledPoolSeed, 8); }
 
-// These three are expected to fail: see journal/seed-failures.md. A change of the protocol changes
-// what a seed does, so a pass does not show that the bug is fixed.
-TEST(Random, HealthyControllerIsNotDrainedAfterAPoolNodesPause) {
-  EXPECT_NONFATAL_FAILURE(check_seeds(1000303911, 1), "false drain");
-}
-
-TEST(Random, OverwriteSucceedsDuringATakeoverInASmallPool) {
-  EXPECT_NONFATAL_FAILURE(check_seeds(3000305067, 1), "errno 28");
-}
-
-TEST(Random, TrimSucceedsBesideAFullFileSystem) {
-  EXPECT_NONFATAL_FAILURE(check_seeds(20207921, 1), "errno 28");
+// These failed with earlier protocols: see journal/seed-failures.md. A change of the protocol
+// changes what a seed does, so a pass does not show that the bug is fixed.
+TEST(Random, FormerlyFailingSeedsKeepThePromises) {
+  for (const uint64_t seed : {20207921U, 1000303911U, 3000305067U}) check_seeds(seed, 1);
 }
 
 // Each of these runs in at least 2% of the seeds (`simulate --probes`), so about 100 seeds reach

@@ -62,8 +62,20 @@ so a loss of up to about a tenth cannot be excluded.
 The return of stalled requests is not enough for parts: without their own rule, random seeds with small limits time out.
 One wrong guess: the expected failure of large writes behind a slow link passed once with admission, but failed again after other changes.
 
+## Writes that have started
+
+The first version returned only requests that wait in a queue. With two pool nodes, one was killed while 192 MiB of FUA or
+`write-through` writes, or 12,288 trims, were in progress. Those were in a log, in an intent or waiting for their flush, and kept their
+memory. Of another volume's 16 plain writes, 8 to 16 then waited until the node was back; 0.3.0 completed them at once.
+
+Returning a logged write does not work, because each repetition would log another completion record. Its payload is only in the cache, so
+a stalled class now stops counting it. A confirmed intent keeps its payload uncounted, which adds at most the class's limit for each failure. An unconfirmed one is undone,
+because new ones can start beside an offline slice. The 16 writes then took at most 0.2 s.
+
 ## What remains
 
+- A request that was sent to a stalled pool node counts until that node answers or is evicted. Releasing it would admit more
+  copies into that node's connection without a bound, unless new requests for that node first wait outside the log.
 - Two slow hosts that each send a 32 MiB write hold the class of large writes for as long as that takes.
 - Requests that a shard has forwarded, and flushes, cannot be returned. A stalled home can hold 8 MiB, divided by the number of
   controllers, and one request in each forwarder.

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/test_hooks.hpp"
+#include "simulation/scenarios/expected_failure.hpp"
 #include "simulation/scenarios/scenario.hpp"
 
 namespace symblock::simulation {
@@ -174,35 +175,44 @@ TEST(Admission, WritesThatWaitForThePoolLeaveMemoryToOtherVolumes) {
                          "script: expected each write within 200 ms");
 }
 
+constexpr const char* kOtherWriteDescription = "the other volume's write within 500 ms";
+
 // `start_writes` leaves a bulk write waiting for a node, at the home of kBlock in a new volume with
 // `policy`. A write of another volume then needs all of that shard's memory for bulk writes.
+void write_beside_blocked_write(WritePolicy policy,
+                                const std::function<void(Scenario&)>& start_writes,
+                                Scenario& scenario) {
+  scenario.use_new_volume(WritePolicy::kWriteBack);
+  const Volume other_volume = scenario.volume;
+  scenario.use_new_volume(policy);
+  start_writes(scenario);
+  const SimulatedNode& home = scenario.get_home();
+  scenario.run_for(kShortDelay);
+  Scenario::require(!scenario.get_host(0).get_pending_requests().empty(), "a blocked write");
+  scenario.volume = other_volume;
+  uint64_t block = 0;
+  while (!scenario.get_slice(block).mirror || &scenario.get_home(block) != &home) {
+    block += kBlocksPerExtent;
+  }
+  const RequestPointer write = scenario.submit(1, RequestType::kWrite, block, kBlocksPerExtent);
+  Scenario::require(scenario.run_until([&] { return write->is_complete; }, 500ms),
+                    kOtherWriteDescription);
+  for (SimulatedNode& node : scenario.get_nodes()) {
+    for (Disk& disk : node.get_disks()) disk.get_options().stalled_operations = 0;
+  }
+  scenario.finish_scenario();
+}
+
 void expect_memory_beside_blocked_writes(std::string_view rule, WritePolicy policy,
                                          const std::function<void(Scenario&)>& start_writes,
                                          uint32_t controller_count = 3) {
   ClusterOptions options = make_admission_options(2);
   options.pool_count = 2;
   options.controller_count = controller_count;
-  const auto script = [&](Scenario& scenario) {
-    scenario.use_new_volume(WritePolicy::kWriteBack);
-    const Volume other_volume = scenario.volume;
-    scenario.use_new_volume(policy);
-    start_writes(scenario);
-    const SimulatedNode& home = scenario.get_home();
-    scenario.run_for(kShortDelay);
-    Scenario::require(!scenario.get_host(0).get_pending_requests().empty(), "a blocked write");
-    scenario.volume = other_volume;
-    uint64_t block = 0;
-    while (!scenario.get_slice(block).mirror || &scenario.get_home(block) != &home) {
-      block += kBlocksPerExtent;
-    }
-    const RequestPointer write = scenario.submit(1, RequestType::kWrite, block, kBlocksPerExtent);
-    Scenario::require(scenario.run_until([&] { return write->is_complete; }, 500ms),
-                      "the other volume's write within 500 ms");
-    scenario.finish_scenario();
-  };
+  const auto script = std::bind_front(write_beside_blocked_write, policy, start_writes);
   run_scenario({}, script, options);
   EXPECT_EQ(run_script(script, options, 1, rule),
-            "script: expected the other volume's write within 500 ms");
+            fmt::format("script: expected {}", kOtherWriteDescription));
 }
 
 // Kills a pool node while a write of host 0 is in transit to it.
@@ -257,6 +267,22 @@ TEST(Admission, WriteIntoAnOfflineSliceLeavesMemoryToOtherVolumes) {
   };
   expect_memory_beside_blocked_writes("release_blocked_writes", WritePolicy::kWriteBack,
                                       start_write, 6);
+}
+
+// Expected to fail: a request that was sent to the pool counts until its reply or an eviction.
+TEST(Admission, WriteThatWaitsForStalledDisksLeavesMemoryToOtherVolumes) {
+  const auto start_write = [](Scenario& scenario) {
+    for (SimulatedNode& node : scenario.get_nodes()) {
+      for (Disk& disk : node.get_disks()) disk.get_options().stalled_operations = kDiskSync;
+    }
+    scenario.submit_fua_write(0, 0, kBulkBlockCount);
+  };
+  const auto script =
+      std::bind_front(write_beside_blocked_write, WritePolicy::kWriteBack, start_write);
+  ClusterOptions options = make_admission_options(2);
+  expect_known_failure(kOtherWriteDescription, script, options);
+  options.controller.memory_divisor = 1;
+  EXPECT_EQ(run_script(script, options, 1), "");
 }
 
 TEST(Admission, WriteThatNeedsAllMemoryIsNotOvertakenForEver) {

@@ -28,7 +28,8 @@ the pool nodes. They joined version 1 as new nodes, and dropped their dirty data
 The cache's header has the version of its last admission, so a controller now waits while the map is older than that, and saves its image if it is stopped meanwhile.
 Exiting instead would need a restart after the reseed.
 
-A node with no storage at all still starts a history, since nothing tells that from a first start. If that history passes a cache's
-admission version, its controller joins too. A random ID of the history in each cache would prevent that, but version 1 is the same for every proposer. It was not built.
+A node with no storage at all still starts a history, since nothing tells that from a first start. Once that history had passed a cache's
+admission version, its controller joined too. Version 1 is the same for every proposer, so the first change after it sets a random `history_id`, which each
+admission stores in the cache. Refusing every cache that the map does not list would need no ID, but would also refuse a removed controller that joins again.
 
-Test: `test_controllers_with_only_their_caches_do_not_fork_an_empty_etcd`.
+Test: `test_controllers_with_only_their_caches_do_not_fork_an_empty_etcd`, and `test_a_controller_with_only_its_cache_does_not_join_another_history`.

@@ -20,6 +20,7 @@ struct CacheHistory::Fields {
   MapVersion start_version;
   uint64_t exit_counter;  // Equals `counter` once the process that advanced it last has exited.
   MapVersion exit_map_version;
+  uint64_t history_id;  // Of the map that last admitted the cache, or 0.
 };
 
 CacheHistory::CacheHistory(MutableByteSpan memory, uint64_t found_change_time)
@@ -43,6 +44,15 @@ SequenceNumber CacheHistory::update_sequence_number(MapVersion start_version) {
     has_advanced_ = true;
   }
   return {fields_->start_version, counter_};
+}
+
+void CacheHistory::record_admission(const ClusterMap& map) {
+  fields_->history_id = map.settings.history_id;
+}
+
+bool CacheHistory::is_admission_in_history(const ClusterMap& map) const {
+  return fields_->start_version <= map.version &&
+         (fields_->history_id == 0 || fields_->history_id == map.settings.history_id);
 }
 
 void CacheHistory::record_exit(uint64_t change_time, const Node* node, MapVersion map_version) {

@@ -22,6 +22,10 @@ class CacheHistory {
 
   // Advances the sequence number unless `start_version` is 0, and returns it.
   SequenceNumber update_sequence_number(MapVersion start_version);
+  // States that `map` has admitted this process.
+  void record_admission(const ClusterMap& map);
+  // False if `map` is older than the cache's last admission, or of another history.
+  [[nodiscard]] bool is_admission_in_history(const ClusterMap& map) const;
   // States that this process changes the cache no more, unless another program has just changed it.
   // `node` is the controller's entry in the map version `map_version`, or null if unknown.
   void record_exit(uint64_t change_time, const Node* node, MapVersion map_version);

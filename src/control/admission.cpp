@@ -148,6 +148,7 @@ Result<void> Admission::update_state() {
       spdlog::info("{} is admitted as node {} at map version {}", entry->name, entry->id,
                    map->version);
       if (!was_admitted_) log_rollback_evidence(*entry);
+      context_.storage.record_admission(*map);
       if (entry->failure_domain != context_.node.failure_domain) {
         spdlog::warn("{} stays in failure domain {:?} until it is drained and restarted",
                      entry->name, entry->failure_domain);
@@ -184,7 +185,7 @@ Result<void> Admission::request_first_admission(const ClusterMap& map) {
   // If etcd was rolled back while this node was down, the admission would fork the history.
   if (!has_fetched_peer_maps_ && !probe_.poll_peer_maps()) return {};
   has_fetched_peer_maps_ = true;
-  if (is_map_older_than_cache(map)) return {};
+  if (is_map_foreign_to_cache(map)) return {};
   const Node* entry = map.find_node(context_.node.name);
   if (entry == nullptr && !context_.options.new_node_refusal.empty()) {
     return make_error(EINVAL, "{}", context_.options.new_node_refusal);
@@ -209,15 +210,13 @@ Result<void> Admission::request_first_admission(const ClusterMap& map) {
 
 // Without a saved map, only the cache shows that etcd has lost versions. An admission would fork
 // the history, and drop the dirty data of slices that `map` does not assign to this controller.
-bool Admission::is_map_older_than_cache(const ClusterMap& map) {
-  if (!context_.storage.update_cache_header) return false;
-  const MapVersion start_version = context_.storage.update_cache_header(0).start_version;
-  if (start_version <= map.version) return false;
-  if (!std::exchange(has_logged_old_map_, true)) {
+bool Admission::is_map_foreign_to_cache(const ClusterMap& map) {
+  if (context_.storage.is_admission_in_history(map)) return false;
+  if (!std::exchange(has_logged_foreign_map_, true)) {
     spdlog::error(
-        "map version {} is older than the cache of {}, which was admitted at version {}: restore "
-        "or reseed etcd. To discard its dirty data instead, delete its cache_path and cache image",
-        map.version, context_.node.name, start_version);
+        "map version {} is older than the cache of {}, or of another history: restore or reseed "
+        "etcd. To discard its dirty data instead, delete its cache_path and cache image",
+        map.version, context_.node.name);
   }
   return true;
 }

@@ -48,7 +48,7 @@ class Admission {
 
  private:
   Result<void> request_first_admission(const ClusterMap& map);
-  bool is_map_older_than_cache(const ClusterMap& map);
+  bool is_map_foreign_to_cache(const ClusterMap& map);
   // Returns whether this process may now replace `entry`, which is up at another endpoint.
   Result<bool> probe_predecessor(const ClusterMap& map, const Node& entry);
   void request_readmission(const ClusterMap& map, const Node& entry);
@@ -61,7 +61,7 @@ class Admission {
   std::optional<ReleaseProbe> release_probe_;
   bool is_proposing_ = false;
   bool was_admitted_ = false;
-  bool has_logged_old_map_ = false;
+  bool has_logged_foreign_map_ = false;
   bool is_probing_other_nodes_ = false;  // Because the predecessor is unreachable.
   bool has_checked_releases_ = false;
   bool has_fetched_peer_maps_ = false;

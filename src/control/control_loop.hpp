@@ -49,6 +49,11 @@ struct NodeStorage {
   // Advances the cache's sequence number unless `start_version` is 0, and returns it. Runs on the
   // loop's thread, at least once per tick.
   std::function<SequenceNumber(MapVersion start_version)> update_cache_header;
+  // As in CacheHistory.
+  std::function<void(const ClusterMap&)> record_admission = [](const ClusterMap&) {};
+  std::function<bool(const ClusterMap&)> is_admission_in_history = [](const ClusterMap&) {
+    return true;
+  };
   MapVersion exit_map_version = 0;  // The newest map version of that final state, or 0 if unknown.
   bool marks_final_state = false;   // As in Node.
   // For a pool node: what its last process that exited in order has stored beside its files.

@@ -377,6 +377,8 @@ struct ClusterSettings {
   // Programs write and send only what this version of the formats and the protocol allows.
   uint32_t cluster_version = kFirstClusterVersion;
   SnapshotId next_snapshot_id = 1;
+  // Random, and set by the first proposer. A history that starts anew in an empty etcd has another.
+  uint64_t history_id = 0;
 };
 
 // Ordered, so that iteration is deterministic.

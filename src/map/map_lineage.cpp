@@ -16,6 +16,7 @@ Proposer get_oldest_proposer(const ClusterMap& map) {
 
 void record_proposer(MapEditor& editor, uint64_t incarnation) {
   const ClusterMap& map = editor.get_map();
+  if (map.settings.history_id == 0) editor.edit_settings().history_id = incarnation;
   editor.put_proposer({incarnation, map.version});
   if (map.proposers->size() > kMaxProposerCount) editor.erase_proposer(get_oldest_proposer(map).id);
 }

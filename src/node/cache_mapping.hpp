@@ -36,6 +36,8 @@ class CacheMapping final : private CrashHandler {
   // Records the file's change time, which a page fault after swapping also updates, and calls
   // CacheHistory::update_sequence_number.
   SequenceNumber update_header(MapVersion start_version);
+  // Valid until adopt_restored_header.
+  CacheHistory& get_history() { return *history_; }
   // Call it after this process has overwritten the header with that of a cache image.
   void adopt_restored_header();
   // Marks the contents as final. No thread may change them afterward.

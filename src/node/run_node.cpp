@@ -120,6 +120,9 @@ Result<void> run_controller_shards(const ClusterConfig& config, const Controller
        .external_change_time = cache.get_external_change_time(),
        .exited_start_version = cache.get_exited_start_version(),
        .update_cache_header = std::bind_front(&CacheMapping::update_header, &cache),
+       .record_admission = std::bind_front(&CacheHistory::record_admission, &cache.get_history()),
+       .is_admission_in_history =
+           std::bind_front(&CacheHistory::is_admission_in_history, &cache.get_history()),
        .exit_map_version = cache.get_exit_map_version(),
        .marks_final_state = true});
 }
@@ -169,7 +172,7 @@ Result<void> serve_controller(const ClusterConfig& config, const ControllerConfi
   const MapPointer map = runtime.get_map_store().get_map();
   const bool needs_image =
       may_need_cache(map.get(), controller.name, runtime.get_identity(0).incarnation) ||
-      map->version < (*cache)->update_header(0).start_version;
+      !(*cache)->get_history().is_admission_in_history(*map);
   // Peers see the exit before the save, which may take minutes.
   created_runtime->reset();
   (*cache)->record_exit(map == nullptr ? nullptr : map->find_node(controller.name),

@@ -265,6 +265,40 @@ def test_controllers_with_only_their_caches_do_not_fork_an_empty_etcd(start_clus
     assert_contents(cluster, "disk", data)
 
 
+def test_a_controller_with_only_its_cache_does_not_join_another_history(start_cluster):
+    cluster = start_cluster(destage_age=LONG_DESTAGE_AGE)
+    data = create_filled_volume(cluster, "disk")
+    old_version = cluster.get_status()["map_version"]
+    cluster.kill_nodes(*cluster.get_node_names())
+    for name in ("etcd-1", "controller-1"):
+        cluster.erase_storage(name)
+    for name in cluster.get_node_names("controller"):
+        shutil.rmtree(cluster.directory / name, ignore_errors=True)
+    for name in ("etcd-1", "controller-1"):
+        cluster.start_node(name)
+    while wait_until(cluster.try_get_status, "a new history")["map_version"] <= old_version:
+        cluster.run_command("balancer", "pause")
+        cluster.run_command("balancer", "resume")
+    for name in ("controller-2", "controller-3"):
+        log_path = Path(cluster.get_node(name).log_path)
+        log_path.unlink()
+        cluster.start_node(name)
+        wait_until(lambda: re.search("another history|is admitted", log_path.read_text()),
+                   "a decision")
+        assert "is admitted" not in log_path.read_text()
+
+    cluster.kill_nodes(*cluster.get_node_names())
+    for name in ("etcd-1", "controller-1"):
+        cluster.erase_storage(name)
+    for path in cluster.directory.glob("controller-*/map*"):
+        path.unlink()
+    cluster.start_node("etcd-1")
+    cluster.run_command("etcd", "reseed", "--dir", cluster.directory, "--ignore-unreachable",
+                        "--accept-data-loss")
+    cluster.start()
+    assert_contents(cluster, "disk", data)
+
+
 def test_reseeding_leaves_a_current_etcd_unchanged(cluster):
     cluster.create_volume("disk", MIB)
     cluster.kill_nodes(*cluster.get_node_names("controller"), *cluster.get_node_names("pool"))

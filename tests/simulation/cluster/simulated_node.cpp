@@ -136,6 +136,9 @@ class SimulatedNode::Instance final : public ControlPort {
          .external_change_time = history.get_external_change_time(),
          .exited_start_version = history.get_exited_start_version(),
          .update_cache_header = std::bind_front(&CacheHistory::update_sequence_number, &history),
+         .record_admission = std::bind_front(&CacheHistory::record_admission, &history),
+         .is_admission_in_history =
+             std::bind_front(&CacheHistory::is_admission_in_history, &history),
          .exit_map_version = history.get_exit_map_version(),
          .marks_final_state = environment_.options.marks_final_state});
   }

@@ -7,6 +7,7 @@
 #include <fstream>
 #include <thread>
 
+#include "cache/cache_file.hpp"
 #include "support/temporary_directory.hpp"
 
 namespace symblock {
@@ -20,6 +21,11 @@ constexpr std::chrono::milliseconds kClockTick(20);
 
 class CacheMappingTest : public testing::Test {
  public:
+  static void format_cache(CacheMapping& mapping) {
+    ASSERT_TRUE(open_cache_memory(mapping.get_memory(),
+                                  {.cluster_id = 1, .cache_id = 1, .shard_count = 1}));
+  }
+
   TemporaryDirectory directory{"/dev/shm"};
   std::filesystem::path path = directory.get_path() / "cache";
 };
@@ -33,6 +39,7 @@ TEST_F(CacheMappingTest, CreatesAPrivateAllocatedFileThatKeepsItsContents) {
     EXPECT_EQ(status.st_mode & 0777, 0600);
     EXPECT_EQ(status.st_blocks * 512, kSize);
     EXPECT_EQ(std::ranges::count(memory.subspan(kBlockSize), std::byte{0}), kSize - kBlockSize);
+    format_cache(*mapping);
     memory.back() = std::byte{7};
   }
   EXPECT_EQ(CacheMapping::open(path, kSize).value()->get_memory().back(), std::byte{7});
@@ -40,6 +47,7 @@ TEST_F(CacheMappingTest, CreatesAPrivateAllocatedFileThatKeepsItsContents) {
 
 TEST_F(CacheMappingTest, OnlyAnotherWriterChangesTheExternalChangeTime) {
   auto mapping = CacheMapping::open(path, kSize).value();
+  format_cache(*mapping);
   const auto reopen = [&] {
     const uint64_t change_time = mapping->get_external_change_time();
     mapping.reset();
@@ -59,6 +67,7 @@ TEST_F(CacheMappingTest, OnlyAnotherWriterChangesTheExternalChangeTime) {
 
 TEST_F(CacheMappingTest, ChangeTimeThatARunningControllerHasSeenIsNoEvidence) {
   auto mapping = CacheMapping::open(path, kSize).value();
+  format_cache(*mapping);
   const uint64_t change_time = mapping->get_external_change_time();
   std::this_thread::sleep_for(kClockTick);
   ASSERT_EQ(chmod(path.c_str(), 0640), 0);
@@ -84,8 +93,14 @@ TEST_F(CacheMappingTest, RefusesASecondUser) {
 }
 
 TEST_F(CacheMappingTest, RefusesAnotherSizeAndKeepsTheFile) {
-  ASSERT_TRUE(CacheMapping::open(path, kSize));
+  format_cache(*CacheMapping::open(path, kSize).value());
   EXPECT_THAT(CacheMapping::open(path, 2 * kSize).error().message, HasSubstr("cache_size is 8MiB"));
+  EXPECT_EQ(std::filesystem::file_size(path), kSize);
+}
+
+TEST_F(CacheMappingTest, ReplacesAFileThatWasNeverFormatted) {
+  CacheMapping::open(path, 2 * kSize).value()->get_memory()[kBlockSize] = std::byte{7};
+  EXPECT_EQ(CacheMapping::open(path, kSize).value()->get_memory()[kBlockSize], std::byte{0});
   EXPECT_EQ(std::filesystem::file_size(path), kSize);
 }
 

@@ -104,7 +104,7 @@ def test_name_of_a_deleted_volume_is_reserved_until_its_client_is_detached(clust
     disk.write(OLD_BLOCK)
     cluster.kill_nodes("controller-1")
     cluster.wait_for_state("controller-1", "down")
-    cluster.run_command("volume", "delete", "disk", "--accept-data-loss", "--detach")
+    cluster.run_command("volume", "delete", "disk", "--accept-data-loss")
     assert_name_reserved(cluster, "create", "disk", "--size", MIB)
 
     assert subprocess.run(["nbdinfo", cluster.get_volume_uri("disk", "controller-2")]).returncode

@@ -94,6 +94,11 @@ void Intent::send_parts(PartOperation operation) {
   for (uint32_t position = position_ + attempt_->length;
        position < value_.length && later_attempts_.size() + 1 < kMaxPipelinedPartCount;
        position += later_attempts_.back()->length) {
+    // A resumed intent has not loaded the data of a lost part.
+    if (operation == PartOperation::kLockAndApply &&
+        is_part_lost(home_.shard.get_map(), value_.id, (value_.offset + position) / kBlockSize)) {
+      return;
+    }
     auto attempt = send_part(operation, position, is_speculative);
     if (!attempt) return;
     later_attempts_.push_back(std::move(attempt));
@@ -136,6 +141,7 @@ std::shared_ptr<Intent::Attempt> Intent::send_part(PartOperation operation, uint
   }
   ByteSpan data;
   if (header.operation == IoOperation::kWrite) {
+    SYMBLOCK_CHECK(position + length <= get_payload().size());
     data = get_payload().subspan(position, length);
   } else {
     block_count = 0;

@@ -183,6 +183,38 @@ TEST(OrphanedWrite, CompletesAroundAStagedBlockThatIsDamagedOnBothReplicas) {
   run_scenario({}, script, make_staged_write_options());
 }
 
+// The successor loads no data for the lost part, which follows one that it sends in a pipeline.
+TEST(ResumedWrite, SendsNoDataOfALostLastPart) {
+  const auto script = [](Scenario& scenario) {
+    scenario.run_admin_request({.operation = AdminOperation::kPauseBalancer});
+    while (
+        has_copy_on_node(scenario.get_slice(), scenario.get_slice(kNextBlock).mirror->shard.node)) {
+      scenario.use_new_volume(WritePolicy::kWriteBack);
+    }
+    scenario.split_slice();
+    FrameTrap& trap = scenario.add_trap(match_part_frames(PartOperation::kLockAndApply));
+    const RequestPointer write = scenario.submit(0, kWrite, kBlock - 1, kBlocksPerExtent);
+    scenario.wait_for_trap(trap);
+    scenario.restart_host(0);
+    destroy_caches(scenario, kNextBlock);
+    scenario.wait_until("the lost slice has a new home", [&] {
+      const Slice slice = scenario.get_slice(kNextBlock);
+      return slice.loss_version != 0 && slice.home;
+    });
+    scenario.get_home().kill();
+    scenario.start_all();
+    scenario.run_for(2 * kFailureTimeout);
+    scenario.wait_for_redundancy();
+    scenario.accept_loss(scenario.volume);
+    const RequestPointer read = scenario.submit(1, kRead, kBlock - 1, 2);
+    scenario.wait_for(read);
+    Scenario::require(std::ranges::equal(read->data, ByteSpan(write->data).first(2 * kBlockSize)),
+                      "the data of both surviving parts");
+    scenario.finish_scenario();
+  };
+  run_scenario({}, script, make_staged_write_options());
+}
+
 TEST(StagedPart, IsUnlockedIfItsAnchorFailsBeforeTheIntent) {
   const auto script = [](Scenario& scenario) {
     SimulatedNode& home = scenario.get_home();

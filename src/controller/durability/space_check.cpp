@@ -1,5 +1,7 @@
 #include "controller/durability/space_check.hpp"
 
+#include <algorithm>
+
 #include "base/test_hooks.hpp"
 #include "controller/home/slice_home.hpp"
 #include "controller/intent/range_pieces.hpp"
@@ -65,6 +67,19 @@ SpaceVerdict check_pool_space(HomeContext& home, Request& request) {
     // A dirty block has its space already.
     const Slot* slot = home.shard.cache.arena.find({check.volume_id, check.first_block + index});
     if (slot == nullptr || slot->state != SlotState::kDirty) check.blocks.set(index);
+  }
+  // So has a logged block. After a takeover, its write may have been acknowledged.
+  for (const LogRecord& record : home.cache.get_log()) {
+    const BlockRange range = get_range(record.header);
+    if (record.header.is_deletion() || !range.is_overlapping(request.get_range()) ||
+        !is_rule_enabled("logged_block_has_space")) {
+      continue;
+    }
+    const uint64_t end_block = std::min(range.get_end_block(), request.get_range().get_end_block());
+    for (uint64_t block = std::max(range.first_block, check.first_block); block < end_block;
+         ++block) {
+      check.blocks.reset(static_cast<uint32_t>(block - check.first_block));
+    }
   }
   const auto verdict = std::make_shared<SpaceVerdict>(SpaceVerdict::kPending);
   const auto handle_reply = [&home, verdict](PoolStatus status, ByteSpan) {

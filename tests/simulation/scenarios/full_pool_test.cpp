@@ -82,6 +82,43 @@ TEST(Pool, FullPoolAcceptsOverwritesAndRefusesNewBlocks) {
   EXPECT_EQ(run_script(script, make_large_cache_options(), 1), "");
 }
 
+// The mirror has not learned that the block's first write has committed, and the stalled disks keep
+// that record in its log after the takeover.
+TEST(Pool, OverwriteOfAnInheritedRecordSucceedsInAFullPool) {
+  const auto script = [](Scenario& scenario) {
+    const auto set_disk_options = [&](const DiskOptions& disk_options) {
+      for (const size_t index : {0, 1}) {
+        scenario.get_replica(index).get_disks().front().get_options() = disk_options;
+      }
+    };
+    const uint64_t capacity_block_count =
+        scenario.get_replica(0).get_metrics().front().capacity_bytes / kBlockSize;
+    uint64_t block = kNextBlock;
+    for (; (block - kNextBlock) * 100 < capacity_block_count * 95; block += 8) {
+      scenario.write(0, block, 8);
+    }
+    scenario.flush(0);
+    scenario.write(0);
+    SimulatedNode& home = scenario.get_home();
+    home.get_process().set_paused(true);
+    for (; block < capacity_block_count * 4; block += 8) {
+      if (&scenario.get_home(block) != &home) scenario.submit_fua_write(1, block, 8);
+    }
+    const RequestPointer overwrite = scenario.submit_fua_write(0);
+    scenario.run_for(2 * kShortDelay);
+    set_disk_options({.stalled_operations = kDiskWrite});
+    scenario.wait_for_eviction(home);
+    scenario.run_for(4 * kShortDelay);
+    set_disk_options({});
+    scenario.wait_for(overwrite);
+    scenario.finish_scenario();
+  };
+  ClusterOptions options = make_large_cache_options();
+  options.controller_count = 6;
+  options.pool.failure_timeout = 10 * kFailureTimeout;
+  run_scenario("logged_block_has_space", script, options);
+}
+
 TEST(Pool, WriteAcrossSlicesIsRefusedIfOnlyItsLastPartIsNew) {
   const auto script = [](Scenario& scenario) {
     fill_pool(scenario);

@@ -73,8 +73,8 @@ class MemoryBudget {
   }
   [[nodiscard]] uint64_t get_used_size() const;
   [[nodiscard]] size_t get_ticket_count() const { return ticket_count_; }
-  [[nodiscard]] bool is_half_full(MemoryClass memory_class) const {
-    return get_pool(memory_class).is_above_half(0);
+  [[nodiscard]] bool is_half_full(MemoryClass memory_class, uint32_t added_size = 0) const {
+    return get_pool(memory_class).is_above_half(added_size);
   }
 
   void record_request(MemoryAccount& account) const { account.request_tick = tick_; }

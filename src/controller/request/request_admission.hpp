@@ -65,10 +65,11 @@ class RequestAdmission final : private MemoryBudgetHandler {
     return requesters_.at(target.channel_id).account->channel;
   }
   // Whether a part that has to wait must get kRetry instead. Parts that wait for a lock then leave
-  // memory for those of its holder.
+  // memory for the largest one of its holder.
   [[nodiscard]] bool must_return_part(const Request& part) const {
     return part.reply.memory_class == static_cast<uint32_t>(MemoryClass::kPart) &&
-           budget_.is_half_full(MemoryClass::kPart) && is_rule_enabled("return_waiting_parts");
+           budget_.is_half_full(MemoryClass::kPart, kExtentSize) &&
+           is_rule_enabled("return_waiting_parts");
   }
   // Whether the unanswered requests of a host's connection leave less than half of its credit.
   [[nodiscard]] bool is_connection_half_full(const ReplyTarget& target) const {

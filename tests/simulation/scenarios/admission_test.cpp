@@ -6,6 +6,7 @@
 
 #include "base/test_hooks.hpp"
 #include "simulation/scenarios/expected_failure.hpp"
+#include "simulation/scenarios/part_frames.hpp"
 #include "simulation/scenarios/scenario.hpp"
 
 namespace symblock::simulation {
@@ -325,6 +326,22 @@ TEST(Admission, PartsThatWaitForALockLeaveMemoryToItsHolder) {
       scenario.submit(index, RequestType::kWrite, index * kBlocksPerExtent + kBlock,
                       kBlocksPerExtent + 3);
     }
+    scenario.finish_scenario();
+  };
+  run_scenario("return_waiting_parts", script, options, RuleKind::kLiveness);
+}
+
+// The waiting part takes less than half of the memory for parts, and the holder's needs all of it.
+TEST(Admission, SmallWaitingPartLeavesMemoryToALargeOne) {
+  ClusterOptions options = make_admission_options(2);
+  options.controller.memory_divisor = 1024;
+  const auto script = [](Scenario& scenario) {
+    FrameTrap& trap = scenario.add_trap(match_part_frames(PartOperation::kStage));
+    scenario.submit(0, RequestType::kWrite, kNextBlock, kBlocksPerExtent + 1);
+    scenario.wait_for_trap(trap);
+    scenario.submit(1, RequestType::kWrite, kBlock, 2);
+    scenario.run_for(kShortDelay);
+    scenario.release_trap(trap);
     scenario.finish_scenario();
   };
   run_scenario("return_waiting_parts", script, options, RuleKind::kLiveness);

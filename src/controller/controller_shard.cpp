@@ -240,7 +240,9 @@ class ControllerShard::Implementation final : public MessageHandler {
     for (PeerLink* link : context_.barrier_links) link->flush_barrier();
     context_.barrier_links.clear();
     if (!context_.runnable_homes.empty()) context_.request_batch();
-    if (!context_.ticking_homes.empty()) timer_.record_activity();
+    if (!context_.ticking_homes.empty() || !context_.sync_scheduler.is_idle()) {
+      timer_.record_activity();
+    }
   }
 
   void run_homes() {
@@ -280,15 +282,13 @@ class ControllerShard::Implementation final : public MessageHandler {
 
   void update_gauges() {
     ShardMetrics& metrics = context_.metrics;
-    uint64_t single_copy_count = 0;
     uint64_t inactive_count = 0;
     for (const HomePointer& home : context_.ticking_homes) {
-      if (!home->has_mirror()) single_copy_count += home->cache.get_dirty_count();
       if (!home->is_active()) ++inactive_count;
     }
     update_fenced_version();
     metrics.dirty_bytes = context_.dirty_block_count * kBlockSize;
-    metrics.single_copy_bytes = single_copy_count * kBlockSize;
+    metrics.single_copy_bytes = context_.single_copy_block_count * kBlockSize;
     metrics.inactive_slice_count = inactive_count;
     metrics.used_bytes = context_.cache.arena.get_used_count() * kBlockSize;
     const DatagramMetrics& datagrams = messenger_.get_datagram_metrics();

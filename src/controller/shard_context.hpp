@@ -86,7 +86,8 @@ struct ShardContext {
   ControllerOptions options;
   WriteVersion last_write_version = 0;
   uint64_t next_activation_tag = 1;
-  size_t dirty_block_count = 0;  // Of the homes.
+  size_t dirty_block_count = 0;        // Of the homes.
+  size_t single_copy_block_count = 0;  // Those of the homes without a mirror.
   std::vector<ProposedMerge> proposed_merges;
   bool has_new_space = false;
   bool has_lost_requester = false;

@@ -13,7 +13,10 @@
 namespace symblock {
 namespace {
 
-constexpr size_t kMaxConcurrentMoves = 64;
+// The limit of concurrent moves is one per kBaseSlicesPerMove, so that the map versions of a
+// rebalancing, each of which is planned over all base slices, do not grow with their number.
+constexpr size_t kBaseSlicesPerMove = 64;
+constexpr size_t kMinMoveLimit = 64;
 // A replica moves only if its source stays this much fuller than its target.
 constexpr double kMoveThreshold = 1.02;
 constexpr double kDeviationCount = 3;
@@ -111,9 +114,10 @@ void ReplicaPlanner::start_moves() {
     reassign_copy(index);
     move_count += is_moving(get_base(index));
   }
-  if (move_count > kMaxConcurrentMoves / 2) return;
+  const size_t move_limit = std::max(kMinMoveLimit, map_.base_slices.size() / kBaseSlicesPerMove);
+  if (move_count > move_limit / 2) return;
   for (size_t index = 0; index < map_.base_slices.size(); ++index) {
-    if (start_move(index) && ++move_count == kMaxConcurrentMoves) return;
+    if (start_move(index) && ++move_count == move_limit) return;
   }
 }
 

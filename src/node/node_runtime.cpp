@@ -133,7 +133,7 @@ void NodeRuntime::create_control_loop() {
   }
   ControlHooks hooks{
       .handle_fatal_error = terminate_with_error,
-      .save_map = [this](MapPointer map) { map_writer_.submit_map(std::move(map)); },
+      .save_map = [this](MapPointer map) { map_writer_.submit_map(std::move(map), &store_); },
       .save_map_wait = &map_writer_.get_wait_indicator(),
       .add_process_metrics = [this](NodeMetrics& metrics) { add_process_metrics(metrics); },
       .get_busy_time =

@@ -19,6 +19,10 @@ constexpr Duration kRetryInterval = std::chrono::seconds(1);
 // A reserve file holds a snapshot and the deltas that follow it, and lets the map grow.
 constexpr size_t kReserveSnapshotCount = 3;
 constexpr size_t kReserveUnit = size_t{1} << 20;
+// A snapshot of this size takes longer to encode than to sync. It is replaced only once the deltas
+// since then exceed 1/kSnapshotToLogRatio of it (journal/repair-of-many-slices.md).
+constexpr size_t kMinLargeSnapshotSize = size_t{512} << 10;
+constexpr size_t kSnapshotToLogRatio = 4;
 
 bool is_space_error(int error) { return error == ENOSPC || error == EDQUOT || error == EFBIG; }
 
@@ -61,12 +65,13 @@ MapWriter::MapWriter(std::filesystem::path data_directory)
     : data_directory_(std::move(data_directory)),
       thread_([this](const std::stop_token& stop_token) { write_files(stop_token); }) {}
 
-void MapWriter::submit_map(MapPointer map) {
+void MapWriter::submit_map(MapPointer map, const MapStore* store) {
   // The snapshot would have this release's format, and the next start would not look for nodes of
   // an earlier release.
   if (map->format_version < kFirstClusterVersion) return;
   const std::scoped_lock lock(mutex_);
   pending_map_ = std::move(map);
+  pending_store_ = store;
   map_condition_.notify_one();
 }
 
@@ -84,9 +89,11 @@ void MapWriter::write_files(const std::stop_token& stop_token) {
   const auto has_work = [this] { return pending_map_ || pending_extension_.store != nullptr; };
   while (map_condition_.wait(lock, stop_token, has_work)) {
     MapPointer map = std::exchange(pending_map_, nullptr);
+    const MapStore* store = std::exchange(pending_store_, nullptr);
     const PendingExtension pending = std::exchange(pending_extension_, {});
     lock.unlock();
     if (pending.extension.version > stored_version_) write_extension(pending);
+    if (map && store != nullptr && try_write_deltas(*store, map->version)) map.reset();
     if (map && write_snapshot(*map)) map.reset();
     lock.lock();
     if (!map) continue;
@@ -110,12 +117,26 @@ void MapWriter::write_extension(const PendingExtension& pending) {
   if (error == 0) stored_version_ = pending.extension.version;
 }
 
+bool MapWriter::try_write_deltas(const MapStore& store, MapVersion version) {
+  if (snapshot_size_ < kMinLargeSnapshotSize || !store.find_hash(snapshot_version_)) return false;
+  const ByteVector deltas = store.encode_update(snapshot_version_);
+  if (deltas.size() > snapshot_size_ / kSnapshotToLogRatio) return false;
+  // An extension may have stored versions that `store` does not have yet.
+  if (version <= stored_version_) return true;
+  if (run_write([&] { return save_stored_file(data_directory_, kLogFile, deltas); }) != 0) {
+    return false;
+  }
+  stored_version_ = version;
+  return true;
+}
+
 bool MapWriter::write_snapshot(const ClusterMap& map) {
   const ByteVector snapshot = encode_map_snapshot(map);
   if (run_write([&] { return save_stored_file(data_directory_, kMapFile, snapshot); }) != 0) {
     return false;
   }
   snapshot_version_ = map.version;
+  snapshot_size_ = snapshot.size();
   if (map.version >= stored_version_) {
     stored_version_ = map.version;
     std::error_code error;  // The versions of a remaining log are skipped when it is loaded.

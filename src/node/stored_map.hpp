@@ -33,8 +33,9 @@ class MapWriter {
  public:
   explicit MapWriter(std::filesystem::path data_directory);
 
-  // Replaces a map that is still waiting. Thread-safe.
-  void submit_map(MapPointer map);
+  // Replaces a map that is still waiting. With the `store` of `map`, which outlives the writer, a
+  // large map that has changed little since its last snapshot is stored as deltas. Thread-safe.
+  void submit_map(MapPointer map, const MapStore* store = nullptr);
   // Stores `extension` without a new snapshot, together with the deltas that `store` has since the
   // last one. A failure is not retried. `store` outlives the writer. Thread-safe.
   void submit_extension(const MapStore& store, MapExtension extension);
@@ -51,6 +52,8 @@ class MapWriter {
 
   void write_files(const std::stop_token& stop_token);
   void write_extension(const PendingExtension& pending);
+  // Returns false if `version` needs a snapshot instead.
+  bool try_write_deltas(const MapStore& store, MapVersion version);
   bool write_snapshot(const ClusterMap& map);
   void reserve_log_space(size_t snapshot_size);
   // Runs `write` as a wait, logs its error and returns the error's code, or 0.
@@ -60,8 +63,10 @@ class MapWriter {
   std::mutex mutex_;
   std::condition_variable_any map_condition_;
   MapPointer pending_map_;
+  const MapStore* pending_store_ = nullptr;  // Of pending_map_.
   PendingExtension pending_extension_;
   MapVersion snapshot_version_ = 0;
+  size_t snapshot_size_ = 0;
   std::atomic<MapVersion> stored_version_ = 0;
   int previous_error_ = 0;
   bool has_reserve_ = true;  // False after a failure that has been logged.

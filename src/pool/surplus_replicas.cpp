@@ -26,6 +26,11 @@ void SurplusReplicas::handle_map(const ClusterMap* previous) {
     } else if (complete_indexes_.erase(index) != 0 || own != nullptr) {
       partial_indexes_.insert(index);
     }
+    if (own == nullptr && partial_indexes_.contains(index)) {
+      dropped_indexes_.insert(index);
+    } else {
+      dropped_indexes_.erase(index);
+    }
   }
   balanced_count_ =
       estimate_balanced_replica_count(map, *map.find_node(context_.get_shard_id().node));
@@ -34,9 +39,10 @@ void SurplusReplicas::handle_map(const ClusterMap* previous) {
 }
 
 void SurplusReplicas::handle_tick() {
-  std::erase_if(partial_indexes_, [this](uint32_t index) {
-    return context_.find_own_replica(index) == nullptr &&
-           context_.store.get_index().get_replica(index).get_extents().empty();
+  std::erase_if(dropped_indexes_, [this](uint32_t index) {
+    if (!context_.store.get_index().get_replica(index).get_extents().empty()) return false;
+    partial_indexes_.erase(index);
+    return true;
   });
   has_finished_copy_ = has_finished_copy_ && context_.store.is_almost_full();
   lower_weight_if_filled();

@@ -34,6 +34,7 @@ class SurplusReplicas {
   ShardContext& context_;
   // The base slices whose replica is partial, or is dropped and still has blocks.
   std::set<uint32_t> partial_indexes_;
+  std::set<uint32_t> dropped_indexes_;   // The dropped ones among them.
   std::set<uint32_t> complete_indexes_;  // Those of the other replicas.
   double balanced_count_ = 0;
   double permanent_share_ = 1;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/test_hooks.hpp"
 #include "controller/shard_context.hpp"
 
 namespace symblock {
@@ -22,6 +23,7 @@ void SliceHome::close(RequestQueue& requests) {
   SYMBLOCK_CHECK(!is_closed());
   state_ = HomeState::kClosed;
   shard.dirty_block_count -= reported_dirty_count_;
+  if (!has_mirror()) shard.single_copy_block_count -= reported_dirty_count_;
   space.close();
   log_.close();
   flusher_.close();
@@ -48,6 +50,7 @@ bool SliceHome::is_destage_urgent() const {
 
 void SliceHome::submit_request(Request& request) {
   const bool was_destage_awaited = is_destage_awaited();
+  if (!has_mirror()) request_full_run();
   executor_.submit_request(request);
   if (needs_full_run_) update_shard_state();
   if (!was_destage_awaited && is_destage_awaited() && destager_.get_pass()->is_queued) {
@@ -66,14 +69,17 @@ void SliceHome::end_pool_backoff() {
 }
 
 void SliceHome::handle_map() {
+  record_probe("controller.home_polled");
   space.handle_map();
   executor_.handle_map();
   end_pool_backoff();
 }
 
 void SliceHome::handle_tick() {
+  record_probe("controller.home_polled");
   is_ticking_ = false;
   if (copier_.has_target()) copier_.check_copy_progress();
+  if (cleaner_.should_clean()) request_full_run();
   committer_.announce_early_commits();
   repairer_.retry_repairs();
   end_pool_backoff();
@@ -104,9 +110,11 @@ void SliceHome::update_shard_state() {
   if (dirty_count > reported_dirty_count_) {
     shard.destage_scheduler.record_dirtied_blocks(dirty_count - reported_dirty_count_);
   }
+  if (!has_mirror()) shard.single_copy_block_count += dirty_count - reported_dirty_count_;
   shard.dirty_block_count += dirty_count - std::exchange(reported_dirty_count_, dirty_count);
   space.update_accounts();
-  if ((needs_full_run_ || log_.get_syncing_follower().link != nullptr) &&
+  if ((needs_full_run_ ||
+       (log_.get_syncing_follower().link != nullptr && copier_.needs_progress_check())) &&
       !std::exchange(is_ticking_, true)) {
     shard.ticking_homes.emplace_back(this);
   }
@@ -114,7 +122,7 @@ void SliceHome::update_shard_state() {
 
 void SliceHome::run_components() {
   is_scheduled_ = false;
-  const bool is_full_run = std::exchange(needs_full_run_, false);
+  const bool is_full_run = std::exchange(needs_full_run_, false) || !has_mirror();
   if (!is_active()) advance_activation();
   committer_.commit_records();
   if (is_full_run) {
@@ -134,9 +142,10 @@ void SliceHome::run_components() {
   update_shard_state();
 }
 
-// Whatever starts such work requests a full run.
+// Whatever starts such work requests a full run. Waiting for a copy's turn is no such work, because
+// thousands of homes do so after a takeover (journal/repair-of-many-slices.md).
 bool SliceHome::has_background_work() const {
-  return !is_active() || !has_mirror() || log_.has_inherited_records() ||
+  return !is_active() || cleaner_.should_clean() || log_.has_inherited_records() ||
          !locks_.get_locks().empty() || !intents_.is_idle() || executor_.has_waiting_requests() ||
          is_pool_backing_off_ || !flusher_.is_idle() || !destager_.get_pass()->is_finished() ||
          resizer_.is_resizing() || repairer_.is_repairing() || is_caching_stopped();

@@ -285,6 +285,7 @@ void ReplicatedLog::confirm_with_pool() {
   };
   is_confirming_with_pool_ =
       home_.shard.pool.send_ping(home_.get_first_key(), home_.bind_pool_callback(handle_reply));
+  if (!is_confirming_with_pool_) home_.request_full_run();  // The next tick tries again.
 }
 
 void ReplicatedLog::start_syncing_stream() {

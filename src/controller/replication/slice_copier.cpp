@@ -147,6 +147,11 @@ void SliceCopier::check_resync_progress() {
       make_copy_cancellation_transition(home_.slice.first_key, home_.slice.epoch));
 }
 
+bool SliceCopier::needs_progress_check() const {
+  return is_copying() || stall_tick_count_ != 0 || get_link().is_window_closed() ||
+         is_awaiting_commits() || !is_rule_enabled("skip_homes_awaiting_copy");
+}
+
 void SliceCopier::check_copy_progress() {
   if (is_resyncing(home_.slice) && is_rule_enabled("resync.cancel_when_stalled")) {
     check_resync_progress();

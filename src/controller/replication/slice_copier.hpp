@@ -29,6 +29,8 @@ class SliceCopier {
   bool send_copy_chunk(uint32_t block_count);
   // Proposes "in sync" once the syncing copy has acknowledged the end.
   void finish_copy();
+  // Whether check_copy_progress has an effect. A home that is not ticking asks at each sweep.
+  [[nodiscard]] bool needs_progress_check() const;
   void check_copy_progress();
 
  private:

@@ -42,6 +42,7 @@ SyncScheduler::~SyncScheduler() = default;
 
 void SyncScheduler::enqueue(SliceHome& home) {
   targets_[home.slice.syncing->shard].waiting_homes.emplace_back(&home);
+  pruned_version_ = 0;
   if (!home.has_mirror()) context_.scheduler.start_repair();
 }
 
@@ -59,6 +60,9 @@ void SyncScheduler::advance_copies() {
 }
 
 void SyncScheduler::send_copies() {
+  // A waiting home is closed only by a map version, or to be replaced by a new home.
+  const MapVersion map_version = context_.get_map().version;
+  const bool may_have_closed_homes = std::exchange(pruned_version_, map_version) != map_version;
   bool has_repair = false;
   for (auto& [shard, target] : targets_) {
     for (const HomePointer& home : target.copying_homes) {
@@ -69,7 +73,10 @@ void SyncScheduler::send_copies() {
     std::erase_if(target.copying_homes, [](const HomePointer& home) {
       return home->is_closed() || !home->get_copier().is_copying();
     });
-    std::erase_if(target.waiting_homes, [](const HomePointer& home) { return home->is_closed(); });
+    if (may_have_closed_homes) {
+      std::erase_if(target.waiting_homes,
+                    [](const HomePointer& home) { return home->is_closed(); });
+    }
     has_repair = has_repair || !std::ranges::all_of(target.copying_homes, &SliceHome::has_mirror) ||
                  !std::ranges::all_of(target.waiting_homes, &SliceHome::has_mirror);
   }
@@ -78,7 +85,9 @@ void SyncScheduler::send_copies() {
   first_target_index_ = (first_target_index_ + 1) % targets_.size();
   auto entry = std::next(targets_.begin(), static_cast<ptrdiff_t>(first_target_index_));
   for (size_t count = 0; count < targets_.size() && work_budget != 0; ++count) {
-    has_started |= start_copies(entry->second, work_budget);
+    if (context_.get_peer_link(entry->first).has_copy_window()) {
+      has_started |= start_copies(entry->second, work_budget);
+    }
     if (++entry == targets_.end()) entry = targets_.begin();
   }
   if (has_started) {

@@ -19,6 +19,7 @@ class SyncScheduler {
   // While other copies are unfinished, the reports wait to share a map version.
   void report_copy(const SliceReport& report);
   void advance_copies();
+  [[nodiscard]] bool is_idle() const { return targets_.empty(); }
 
  private:
   struct Target {
@@ -33,6 +34,8 @@ class SyncScheduler {
   ShardContext& context_;
   std::map<ShardId, Target> targets_;
   size_t first_target_index_ = 0;  // The targets take turns at using a batch's budget first.
+  // The map version at which closed homes last left `waiting_homes`, or 0 after a new home.
+  MapVersion pruned_version_ = 0;
   std::vector<SliceReport> held_reports_;
   Timestamp report_time_{};  // Of held_reports_.
 };

@@ -195,6 +195,32 @@ double measure_copies_per_batch(std::string_view disabled_rule) {
   return copy_count;
 }
 
+// Returns how often ticks and map versions visit a home, per slice, while 1 s passes in which the
+// copies of a repair wait for their map version.
+double measure_polls_of_waiting_homes(std::string_view disabled_rule) {
+  constexpr uint32_t kSliceCount = 512;
+  double poll_count = 0;
+  const auto script = [&](Scenario& scenario) {
+    start_stalled_repair(scenario);
+    test_hooks.probe_counts.clear();
+    scenario.run_for(std::chrono::seconds(1));
+    poll_count =
+        static_cast<double>(test_hooks.probe_counts["controller.home_polled"]) / kSliceCount;
+    scenario.end_faults();
+  };
+  ClusterOptions options = make_scenario_options();
+  options.controller_count = kFlushCostControllerCount;
+  options.control.base_slice_count = kSliceCount;
+  options.shard_cache_size = size_t{8} << 20;
+  EXPECT_EQ(run_script(script, options, 1, disabled_rule), "");
+  return poll_count;
+}
+
+TEST(RepairCost, TicksDoNotVisitHomesThatWaitForTheirMirrors) {
+  EXPECT_LE(measure_polls_of_waiting_homes({}), 1);
+  EXPECT_GE(measure_polls_of_waiting_homes("skip_homes_awaiting_copy"), 20);
+}
+
 TEST(RepairCost, BatchStartsTheCopiesOfManySmallSlices) {
   EXPECT_GE(measure_copies_per_batch({}), 8);
   EXPECT_LE(measure_copies_per_batch("start_several_copies"), 1);

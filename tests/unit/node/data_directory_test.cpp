@@ -1,9 +1,12 @@
 #include <gmock/gmock.h>
 
 #include <fstream>
+#include <set>
+#include <thread>
 
 #include "base/byte_string.hpp"
 #include "base/files.hpp"
+#include "map/map_editor.hpp"
 #include "map/map_format.hpp"
 #include "node/pool_layout.hpp"
 #include "node/stored_file.hpp"
@@ -67,6 +70,30 @@ TEST(StoredMap, LoadsTheLastSnapshotOnlyForItsCluster) {
   MapStore other_store;
   EXPECT_THAT(load_stored_map(directory.get_path(), 8, other_store).error().message,
               HasSubstr("belongs to cluster 0000000000000007"));
+}
+
+TEST(StoredMap, LargeMapGetsANewSnapshotOnlyAfterManyChanges) {
+  constexpr uint32_t kBaseSliceCount = 32768;
+  const TemporaryDirectory directory;
+  MapStore source;
+  ASSERT_TRUE(source.apply_update(encode_genesis_map(7, kBaseSliceCount).value()));
+  MapWriter writer(directory.get_path());
+  std::set<std::string> snapshots;
+  const auto store_change = [&](uint32_t changed_count) {
+    MapEditor editor(source.get_map());
+    for (uint32_t index = 0; index < changed_count; ++index) editor.edit_pool_placement(index);
+    ASSERT_TRUE(source.apply_update(editor.encode_delta()));
+    writer.submit_map(source.get_map(), &source);
+    while (writer.get_stored_version() != source.get_version()) std::this_thread::yield();
+    snapshots.insert(read_file(directory.get_path() / "map", size_t{16} << 20).value());
+    MapStore loaded;
+    ASSERT_TRUE(load_stored_map(directory.get_path(), 7, loaded));
+    EXPECT_EQ(loaded.get_map()->get_head(), source.get_map()->get_head());
+  };
+  for (int count = 0; count < 4; ++count) store_change(64);
+  EXPECT_EQ(snapshots.size(), 1);
+  store_change(kBaseSliceCount / 2);
+  EXPECT_EQ(snapshots.size(), 2);
 }
 
 TEST(PoolLayout, RefusesAChangedShardCountOrCapacity) {

@@ -89,3 +89,12 @@ Tests: `test_two_machines_start_without_the_one_that_was_shut_down_last` and `te
 An independent test of upgrades showed that a stopped 0.2.0 cluster waits for an absent pool node. No fix exists. Those releases take writes
 during a stop, record sequence numbers once a second or never, and leave no mark of an orderly exit. A current disk and one that lacks its last write
 therefore look the same, as after a crash. `test_an_upgraded_cluster_starts_without_one_pool_node` is expected to fail.
+
+## The line in `status`
+
+After a power failure, `status` said that requests wait for "the only copies" on the absent node, and named no other step than starting it.
+`pool remove --accept-data-loss` then brought back all data, so the line was wrong, and it deterred the operator from the step that works.
+`status` now tells two cases apart. If all other replicas are up and no disk counts as destroyed, it names the removal and its real risk: an
+undetected rollback, or damage without a second copy. Otherwise it says that the removal gives up data. The option keeps its name, because that risk is a loss.
+
+Test: `test_status_names_the_step_that_ends_the_wait_for_an_absent_pool_node`.

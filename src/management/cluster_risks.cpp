@@ -12,6 +12,7 @@
 #include "map/drain_transitions.hpp"
 #include "map/failure_domains.hpp"
 #include "map/map_check.hpp"
+#include "map/pool_replicas.hpp"
 #include "map/volume_access.hpp"
 
 namespace symblock {
@@ -49,6 +50,39 @@ void add_slice_risk(const ClusterMap& map, Health health, const std::string& tex
   }
 }
 
+// Whether the other replicas of each offline base slice of `node` are up, and together have every
+// write that their disks have acknowledged.
+bool are_other_replicas_sufficient(const ClusterMap& map, NodeId node) {
+  return std::ranges::all_of(map.base_slices, [&](const auto& base) {
+    const std::vector<PoolReplica>& replicas = base->pool_replicas;
+    if (count_pool_replicas(*base, ReplicaState::kInSync) != 0 ||
+        std::ranges::none_of(replicas, make_node_predicate(node))) {
+      return true;
+    }
+    return replicas.size() >= kPoolReplicaCount && base->destroyed_replica_count == 0 &&
+           std::ranges::all_of(replicas, [&](const PoolReplica& replica) {
+             return replica.shard.node == node || map.is_node_up(replica.shard.node);
+           });
+  });
+}
+
+void add_awaited_node_risk(const ClusterMap& map, const Node& node, RiskList& risks) {
+  if (node.role == NodeRole::kPool && are_other_replicas_sufficient(map, node.id)) {
+    risks.add_node_risk(
+        Health::kOffline, node.name, "Requests wait for pool nodes that are down",
+        "Start those nodes. Otherwise 'symblock pool remove NODE --accept-data-loss' discards a "
+        "node's replicas, and continues from the other disks. They have every flushed write, "
+        "unless one is damaged or has lost synced writes, as a volatile write cache can in a "
+        "power failure. Without the removed node, such a loss may go undetected.");
+    return;
+  }
+  risks.add_node_risk(
+      Health::kOffline, node.name, "Requests wait for the only copies",
+      fmt::format("Start those nodes. If one is gone permanently, 'symblock {} remove NODE "
+                  "--accept-data-loss' gives up the data that only it has.",
+                  node.role == NodeRole::kPool ? "pool" : "controller"));
+}
+
 void add_offline_risks(const ClusterStatus& status, const CopyHolders& holders, RiskList& risks) {
   const HealthSummary& summary = status.summary;
   std::vector<std::string> volume_names;
@@ -76,8 +110,7 @@ void add_offline_risks(const ClusterStatus& status, const CopyHolders& holders, 
                    "Out of sync", holders.outdated_replicas, risks);
   }
   for (const NodeId id : summary.awaited_nodes) {
-    risks.add_node_risk(Health::kOffline, status.map->find_node(id)->name,
-                        "Requests wait for the only copies", "Start those nodes.");
+    add_awaited_node_risk(*status.map, *status.map->find_node(id), risks);
   }
 }
 

@@ -41,7 +41,8 @@ typedef struct symblock_error {
 typedef struct symblock_completion {
   void* user_data;
   /* 0, or -ENODEV (volume deleted), -ESHUTDOWN (session closed), -EACCES (no grant, or a write
-   * whose handle and queue both predate the grant), -ENOSPC or -EIO. */
+   * whose handle and queue both predate the grant), -ENOSPC, -EIO, or -EMFILE or -ENFILE (the
+   * queue has had no connection for 10 s, for lack of descriptors; a write was not sent). */
   int result;
 } symblock_completion;
 

@@ -60,6 +60,12 @@ const char* describe_completion_error(int error) {
     case EIO:
       return "the data was lost or repeatedly failed its checksum, or the volume was opened before "
              "a loss was accepted";
+    case EMFILE:
+      return "no connection can be opened: out of file descriptors (ulimit -n, or LimitNOFILE in "
+             "systemd)";
+    case ENFILE:
+      return "no connection can be opened: out of the machine's file descriptors (sysctl "
+             "fs.file-max)";
     case EINVAL:
       return "a controller refused the request as invalid";
     default:

@@ -232,6 +232,10 @@ class Client::Implementation final : private RouterHandler, private CompletionHa
     finish_operation(operation, EINVAL);
   }
 
+  void handle_local_error(ClientOperation& operation, int error) override {
+    finish_operation(operation, error);
+  }
+
   void handle_unconfirmed_write(ClientOperation& operation) {
     if (Router::is_writer_ended(operation)) return finish_operation(operation, ECANCELED);
     if (!router_.repeat_unconfirmed_write(operation) || !is_rule_enabled("retire_id_windows"))

@@ -33,6 +33,7 @@ struct ClientOperation : OperationHook {
 
   // Set only by Router.
   uint32_t attempt_count = 0;
+  uint32_t unsent_attempt_count = 0;  // Those whose connection never had a socket.
   uint32_t forwarder_timeout_count = 0;
   uint32_t timeout_count = 0;        // As in IoRequest.
   MapVersion first_map_version = 0;  // Of the first attempt.

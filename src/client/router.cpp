@@ -91,6 +91,7 @@ Router::Link* Router::choose_coordinator(ClientOperation& flush) {
 }
 
 void Router::enqueue_operation(Link* link, ClientOperation& operation) {
+  if (link == nullptr) link = choose_open_link(operation);
   if (link == nullptr) return defer(operation, silence_ticks_);
   Flow& flow = get_flow(*link, operation);
   flow.enqueue_operation(operation);
@@ -276,6 +277,7 @@ bool Router::handle_message(Channel& channel, const Message& message) {
   if (reply->tag == kPing.tag) {
     shard_times_[get_shard_key(link.get_shard())] = reply->shard_time;
     link.has_replied = true;
+    shortage_start_tick_.reset();
     link.is_ping_outstanding = false;
     link.answered_ping_tick = link.ping_tick;
     send_ready_flows(link);

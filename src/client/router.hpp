@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <deque>
 #include <memory>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -27,6 +28,8 @@ class RouterHandler {
   // The router no longer holds `operation`. With kOk, `payload` has get_reply_payload_size bytes.
   virtual void handle_reply(ClientOperation& operation, IoStatus status,
                             const std::byte* payload) = 0;
+  // The router no longer holds `operation`, and none of its attempts can change data.
+  virtual void handle_local_error(ClientOperation& operation, int error) = 0;
   // Shortens a read or a query to `length`, and returns a new operation for the remainder.
   virtual ClientOperation& split_operation(ClientOperation& operation, uint32_t length) = 0;
   // The router has dropped every operation, and takes no more.
@@ -90,6 +93,7 @@ class Router final : private MessageHandler {
     uint32_t credit = kInitialCredit;
     bool has_replied = false;         // On the current connection.
     bool needs_reservations = false;  // The shard had no memory for the last request that asked.
+    bool lacks_descriptor = false;    // The last connection that ended could not get one.
     bool is_ping_outstanding = false;
     bool is_ping_padded = false;
     // When the last ping was sent, and the last one that has been answered.
@@ -165,6 +169,13 @@ class Router final : private MessageHandler {
   void close_map_channel();
   void close_session();
 
+  // A process without a free file descriptor: router_descriptors.cpp.
+  // Call before `link`, whose connection has ended with `error`, is disconnected.
+  void record_connect_error(Link& link, int error);
+  // Returns any working link, if the link to the home of `operation` cannot get a descriptor.
+  Link* choose_open_link(const ClientOperation& operation);
+  void fail_unsent_operations(int error);
+
   static uint64_t get_shard_key(ShardId shard) {
     return uint64_t{shard.node} << 32 | shard.index << 1;
   }
@@ -204,6 +215,8 @@ class Router final : private MessageHandler {
   OperationList deferred_;  // Waiting for a map change, a link's recovery or a back-off.
   bool is_connect_all_pending_ = false;
   uint64_t stalled_tick_count_ = 0;
+  // Since when operations have waited without any connection, for lack of descriptors.
+  std::optional<uint64_t> shortage_start_tick_;
   uint64_t polled_index_ = 0;
   uint64_t map_channel_count_;      // Starts at random, so that hosts ask different controllers.
   Channel* map_channel_ = nullptr;  // To any incarnation of some controller, only for its map.

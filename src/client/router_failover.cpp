@@ -118,8 +118,9 @@ void Router::handle_close(Channel& channel, int error) {
   // The version that revoked the key closed the session, but the host cannot fetch it.
   if (error == EKEYREVOKED && !is_session_closed_) close_session();
   auto* link = find_link<Link>(channel);
-  if (link == nullptr) return;
+  if (link == nullptr) return fail_unsent_operations(error);
   record_probe("client.connection_closed");
+  record_connect_error(*link, error);
   // A connection that has worked is replaced at once. If that fails too, the shard is unreachable.
   if (link->has_replied) {
     disconnect(*link);
@@ -127,6 +128,7 @@ void Router::handle_close(Channel& channel, int error) {
     fail_link(*link);
   }
   route_deferred(tick_);
+  fail_unsent_operations(error);
 }
 
 void Router::handle_map(const ClusterMap* previous) {
@@ -223,6 +225,7 @@ void Router::handle_tick() {
                        std::ranges::none_of(links_, &Link::has_requests);
   if (is_idle) {
     stalled_tick_count_ = 0;
+    shortage_start_tick_.reset();
     close_map_channel();
     if (tick_ - active_tick_ > kIdleTickCount) return timer_.reset();
   } else {

@@ -33,6 +33,21 @@ host.write(0, b"x" * 4096)
 assert host.read(0, 4096) == b"x" * 4096
 host.close()
 """
+# The same host, for the statements that follow. A queue connects at its first request.
+LIBRARY_PROLOGUE = """
+import ctypes, errno, resource, sys
+from library_host import LIBRARY_PATH, Host, expect_error
+host = Host(ctypes.CDLL(str(LIBRARY_PATH)), sys.argv[1])
+limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+def set_descriptor_limit(limit):
+    resource.setrlimit(resource.RLIMIT_NOFILE, (limit, limits[1]))
+"""
+
+
+def start_library_script(cluster, statements, log_path):
+    return run_process([sys.executable, "-c", LIBRARY_PROLOGUE + statements, cluster.config_path],
+                       log_path, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0,
+                       env={**os.environ, "PYTHONPATH": os.pathsep.join(sys.path)})
 
 
 @contextlib.contextmanager
@@ -86,6 +101,71 @@ def test_a_library_without_descriptors_says_so_and_continues_later(cluster, tmp_
         assert process.wait(timeout=120) == 0, log_path.read_text()
     # The library retries many times per second.
     assert log_path.read_text().count(DESCRIPTOR_TEXT) < 5
+
+
+def test_a_library_without_any_connection_fails_its_unsent_requests(cluster, tmp_path):
+    cluster.create_volume("disk", "1M")
+    with start_library_script(cluster, """
+set_descriptor_limit(3)
+data = b"x" * 4096
+host.submit_write(0, data, 1)
+host.submit_flush(2)
+with expect_error(errno.EMFILE, "out of file descriptors"):
+    host.read(0, 4096)
+assert host.drain_completions() == [(1, -errno.EMFILE), (2, -errno.EMFILE)]
+set_descriptor_limit(limits[0])
+host.write(4096, data)
+assert host.read(0, 8192) == bytes(4096) + data
+""", tmp_path / "stderr") as process:
+        assert process.wait(timeout=60) == 0, (tmp_path / "stderr").read_text()
+
+
+def test_a_library_without_descriptors_sends_everything_on_its_one_connection(cluster, tmp_path):
+    """Large requests usually have connections of their own."""
+    cluster.create_volume("disk", "16M")
+    with start_library_script(cluster, """
+host.read(0, 4096)
+set_descriptor_limit(3)
+data = b"x" * 2**20
+for index in range(16):
+    host.write(index * len(data), data)
+host.flush()
+assert host.read(0, 16 * len(data)) == 16 * data
+""", tmp_path / "stderr") as process:
+        assert process.wait(timeout=60) == 0, (tmp_path / "stderr").read_text()
+
+
+def test_a_library_without_descriptors_does_not_fail_a_write_that_it_has_sent(cluster, tmp_path):
+    cluster.create_volume("disk", "1M")
+    with start_library_script(cluster, """
+data = b"x" * 4096
+host.read(0, 4096)
+set_descriptor_limit(3)
+print(flush=True)
+sys.stdin.readline()
+host.submit_write(0, data, 1)
+assert host.poll_completions(timeout_ms=100) == []
+print(flush=True)
+with expect_error(errno.EMFILE, "out of file descriptors"):
+    host.read(4096, 4096)
+assert host.poll_completions(timeout_ms=1000) == []
+print(flush=True)
+sys.stdin.readline()
+set_descriptor_limit(limits[0])
+assert host.drain_completions() == [(1, 0)]
+assert host.read(0, 4096) == data
+""", tmp_path / "stderr") as process:
+        names = cluster.get_node_names("controller")
+        process.stdout.readline()
+        for name in names:
+            cluster.find_process(name).suspend()
+        process.stdin.write(b"\n")
+        process.stdout.readline()
+        cluster.kill_nodes(*names)
+        assert process.stdout.readline(), (tmp_path / "stderr").read_text()
+        cluster.start()
+        process.stdin.write(b"\n")
+        assert process.wait(timeout=120) == 0, (tmp_path / "stderr").read_text()
 
 
 def test_a_command_without_ephemeral_ports_says_so(cluster, tmp_path):

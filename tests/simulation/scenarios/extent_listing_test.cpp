@@ -38,6 +38,42 @@ TEST(ExtentListing, LongTrimSendsOneRequestPerExtentWithData) {
   });
 }
 
+TEST(ExtentListing, MessagesPerTrimDoNotGrowWithTheBacklog) {
+  const auto count_messages_per_trim = [](size_t volume_count) {
+    const auto message_count = std::make_shared<size_t>();
+    const auto script = [&](Scenario& scenario) {
+      std::vector<Volume> volumes;
+      for (size_t index = 0; index < volume_count; ++index) {
+        volumes.push_back(scenario.create_volume(fmt::format("trimmed-{}", index),
+                                                 kLongBlockCount * kBlockSize,
+                                                 WritePolicy::kWriteBack));
+      }
+      scenario.refresh_host_maps();
+      for (const Volume& volume : volumes) scenario.open_volume(scenario.get_host(0), volume);
+      scenario.write(0);
+      const uint64_t previous_count = count_host_operations(scenario);
+      FrameTrap& trap = scenario.add_trap([message_count](const Frame& frame) {
+        const MessageType type = frame.header.type;
+        if (type == MessageType::kShardListExtents || type == MessageType::kPoolListExtents) {
+          ++*message_count;
+        }
+        return false;
+      });
+      for (const Volume& volume : volumes) {
+        scenario.get_host(0).submit(make_request(kTrim, volume, 0, volume.size));
+      }
+      scenario.wait_for_requests();
+      scenario.release_trap(trap);
+      Scenario::require(count_host_operations(scenario) == previous_count, "no trim of an extent");
+    };
+    EXPECT_EQ(run_script(script, make_scenario_options(), 1), "");
+    return *message_count / volume_count;
+  };
+  const size_t message_count = count_messages_per_trim(8);
+  EXPECT_GT(message_count, 0);
+  EXPECT_EQ(count_messages_per_trim(256), message_count);
+}
+
 TEST(ExtentListing, ListsABlockThatIsDestagedAfterThePoolHasAnswered) {
   const auto script = [](Scenario& scenario) {
     scenario.write(0);

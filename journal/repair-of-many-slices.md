@@ -4,7 +4,7 @@
 
 With 0.3.0, `up` took 2.9 s for 4,096 slices and 63 s for 32,768, which `init` now chooses for large caches. After batches began to
 [start many copies](flush-collapse.md), it took 6.8 to 12.5 s. In the slower run, a pool node was evicted as silent. The rebalancing after its return
-then took over 400 map versions in two minutes, and had moved a sixth of the replicas. A takeover in that state took 16 s.
+then took over 400 map versions in two minutes, and had moved a sixth of that node's share. A takeover in that state took 16 s.
 
 A profile of that `up`, with 4 controllers and 3 pool nodes at `-O1` on four cores, had 38 s of CPU time:
 

@@ -1,4 +1,6 @@
-# A fence per volume after an agent's restart (open)
+# A fence per volume after an agent's restart
+
+[NBD writers](nbd-writers.md) removed these fences in 0.4.0. The rest describes 0.3.0.
 
 **Found by** an independent test of the clients. After the restart of an agent with 1,000 attached volumes, the longest first write took
 23 to 24 s, in 4 of 4 restarts. It took 0.2 s if the clients had disconnected before. No data is lost.

@@ -12,7 +12,7 @@ because the process that reconnects for it is another one.
 The cost is a `volume detach` before the name of a killed TCP client's volume is reused. `bench` and
 the test harness now send `NBD_CMD_DISC`.
 
-The same tester found that `volume detach` succeeded without effect if the client's agent was dead
+The same test found that `volume detach` succeeded without effect if the client's agent was dead
 too, since its session is still open. It now fails, and names `session close`.
 
 Tests, in `test_nbd_returning_clients.py`: `test_tcp_client_that_only_closes_keeps_its_name_beside_other_clients`,

@@ -20,11 +20,11 @@ Nothing is renewed. Two clients are certainly the same, certainly different, or 
   that on behalf of a guest that had not returned yet. Such attachments merge into the oldest, so
   they do not accumulate.
 
-The same tester found that `recover` did not refuse under a process that had reconnected twice. The
+The same tests found that `recover` did not refuse under a process that had reconnected twice. The
 first reconnection erased the only record of its age. The successor now inherits it as `first_version`.
 
 `host delete` erased the host's attachments, so QEMU returned unnoticed after the host was created
-again (same tester). They now stay, and match the clients of any host
+again. They now stay, and match the clients of any host
 (`AttachmentTest.ClientOfADeletedHostMayReturnAsAnotherHosts`).
 
 `recover` also missed a TCP client that had reconnected since the loss, because only a certain match passed its age on.

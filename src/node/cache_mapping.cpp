@@ -13,6 +13,7 @@
 #include <array>
 #include <atomic>
 #include <cerrno>
+#include <cstring>
 #include <thread>
 #include <utility>
 #include <vector>
@@ -73,6 +74,23 @@ Result<bool> check_format(const FileDescriptor& file, const std::filesystem::pat
                     checked.error().message);
 }
 
+// Whether an unformatted file is what a process leaves that is killed while it allocates a cache of
+// any size, or restores one of `cache_size`. Another program's file may start with zeros too.
+bool is_unfinished_cache(const FileDescriptor& file, const std::filesystem::path& path,
+                         uint64_t file_size, uint64_t cache_size) {
+  if (!check_file_system(file, path, 0) || file_size % kHugePageSize != 0) return false;
+  if (file_size == cache_size) return true;
+  static constexpr std::array<std::byte, kBlockSize> kZeroBlock{};
+  std::array<std::byte, kBlockSize> block{};
+  for (uint64_t offset = kBlockSize; offset < file_size; offset += kBlockSize) {
+    if (pread(file.get(), block.data(), block.size(), static_cast<off_t>(offset)) < 0 ||
+        std::memcmp(block.data(), kZeroBlock.data(), kBlockSize) != 0) {
+      return false;
+    }
+  }
+  return true;
+}
+
 // Allocates and maps every page. Returns the number of huge pages that the kernel provided on
 // tmpfs, or nothing if memory ran out.
 std::optional<uint64_t> populate_memory(MutableByteSpan memory) {
@@ -118,8 +136,9 @@ Result<std::unique_ptr<CacheMapping>> CacheMapping::open(const std::filesystem::
   }
   const Result<bool> is_formatted = check_format(mapping->lock_, path);
   if (!is_formatted) return tl::unexpected(is_formatted.error());
-  // A process that was killed during the allocation has left a file without data.
-  const bool is_new = !*is_formatted;
+  const bool is_new =
+      status.st_size == 0 ||
+      (!*is_formatted && is_unfinished_cache(mapping->lock_, path, status.st_size, size));
   if (is_new && ftruncate(mapping->lock_.get(), 0) != 0) return make_file_error("truncate", path);
   if (!is_new && static_cast<uint64_t>(status.st_size) != size) {
     return make_error(EINVAL,

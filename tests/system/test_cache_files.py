@@ -45,3 +45,22 @@ def test_the_only_cache_stays_trusted_if_its_contents_are_final(start_cluster, c
     run_tool("flock", cache_path, "sh", "-c", command, cache_path)
     cluster.start()
     assert_contents(cluster, "disk", data)
+
+
+@pytest.mark.parametrize("is_on_tmpfs, size", [(False, 64 * MIB), (False, 2 * MIB),
+                                               (True, 2 * MIB), (True, 1024)])
+def test_a_foreign_file_at_cache_path_is_unchanged(start_cluster, tmp_path, is_on_tmpfs, size):
+    cluster = start_cluster(cache_size="64M")
+    cache_path = path = Path(cluster.get_node("controller-1").cache_path)
+    cluster.kill_nodes("controller-1")
+    cache_path.unlink()
+    if not is_on_tmpfs:
+        path = tmp_path / "disk.img"
+        config_path = cluster.directory / "cluster.toml"
+        config_path.write_text(config_path.read_text().replace(str(cache_path), str(path)))
+    # Like an image of ext4, it starts with zeros.
+    contents = b"data".rjust(size, b"\0")
+    path.write_bytes(contents)
+    cluster.run_command("run", "controller", "--cluster-file", cluster.directory / "cluster.toml",
+                        "controller-1", expected_status=1)
+    assert path.read_bytes() == contents

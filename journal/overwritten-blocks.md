@@ -56,8 +56,7 @@ Three cases had relied on the dropping. Each has a rule, and a test in `overwrit
 - After a restart, collection keeps every version whose successor is above the floor, which can be all the garbage. Nobody was asked while no replica was
   in sync, so the merge could wait forever for that space. A shard that is short of space now asks the replicas that it would merge.
 
-The last rule skips a node that is down if the merge does. A second crash before that merge ends could then still need a released version.
-A replica that is left alone has the same window until the map records that. Storing the table in checkpoints would close the first, and was not built.
+At first, the last rule skipped a node that is down if the merge did. That [could lose a block](#releases-before-the-map-records-them).
 
 `WritesThatFillTheFileDuringACheckpointStartAnother` no longer filled the file, because the limit paces its writes. Of 48 combinations of size and disk delay, one
 still hangs without its rule, and the test now uses that one.
@@ -65,3 +64,26 @@ still hangs without its rule, and the test now uses that one.
 With real processes, four NBD clients overwrote and flushed a pool of two 64 MiB nodes at 94% of its capacity for 20 s, through a kill of both nodes and of a controller.
 In one run they wrote 2,390 MiB without an error, and the longest pass over 10 MiB took 0.9 s. None of 200 seeds from 3000001000 reached the limit, so only the unit tests are known to reach the copy.
 The cost for a nearly full shard was not measured.
+
+## Releases before the map records them
+
+A released version is needed if the other replicas become in sync without this one, which then undoes its overwrite. The map allows that until `may_use_sole_replica`
+is set. Scripts with real shards on simulated disks damaged A's copies, crashed B and started A first. Four ways to release lost blocks. None was repeated with real processes.
+
+| B released the versions | Lost blocks | Open for |
+|---|---|---|
+| Before its merge had committed, without asking A, which was down | 64 or 118 of 256, in 4 of 12 runs | One map change |
+| Alone, before its mark had committed | 84 of 160 | One map change, or a shutdown's destage |
+| When a replacement promised to repeat its comparison | 29 of 32 | The rebuild |
+| When it was in sync after a restart, beside a replacement | Not counted | The rebuild |
+
+The only complete replica now proposes that mark when it needs the space, and releases such versions only afterward. Any other replica asks the nodes that are down too.
+The cost: if that replica then fails before a second one is in sync, the slice waits for it. Marking at every eviction would impose that on every rebuild.
+A new field in `PoolReplica` would let an incomplete replica release too, and storing the table in checkpoints would keep far fewer versions. Both change a format, and were not built.
+
+The first fix deadlocked in 1 of 8 runs that restarted a full shard with its peer down: the merge waited for a few slots, although it stores nothing. Logs that were
+filled with kept versions showed three more waits: for the creation of an empty replacement, for workers whose copies wait for space, and for a replacement's confirmation.
+`ShardsThatAreFullOfKeptVersionsLoadWithoutANodeThatIsDown` fails without each rule. Such a shard still waits for the absent node if it is not complete and must copy from a replacement.
+
+An offline slice was expected to block the other slices of a full shard. With 85% of a 192 MiB shard live, and 5,285 blocks kept for offline slices, 1,000 of 1,000 writes to the others completed.
+A larger shard, whose headroom is the same 3%, was not tried.

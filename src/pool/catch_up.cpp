@@ -51,8 +51,10 @@ void CatchUp::handle_map(const ClusterMap* previous) {
   }
   if (!unconfirmed_indexes_.empty()) confirm_sole_replicas();
   if (!is_preparing_) context_.scheduler.add_task(prepare_replicas());
-  while (worker_count_ < std::min<size_t>(kMaxWorkerCount, queue_.size())) {
-    context_.scheduler.add_task(run_worker());
+  for (JobQueue* queue : {&merge_queue_, &copy_queue_}) {
+    while (queue->worker_count < std::min<size_t>(kMaxWorkerCount, queue->base_indexes.size())) {
+      context_.scheduler.add_task(run_worker(*queue));
+    }
   }
 }
 
@@ -80,7 +82,8 @@ void CatchUp::handle_tick() {
     context_.scheduler.add_task(drop_lost_extents());
   }
   const Timestamp now = context_.scheduler.get_time();
-  if (caught_up_replicas_.empty() || (worker_count_ != 0 && now < next_proposal_time_)) return;
+  const bool has_worker = merge_queue_.worker_count + copy_queue_.worker_count != 0;
+  if (caught_up_replicas_.empty() || (has_worker && now < next_proposal_time_)) return;
   next_proposal_time_ = now + kTicksPerProposal * context_.scheduler.get_tick_interval();
   context_.control.report_slices({{.step = SliceStep::kCatchUp,
                                    .pool_shard = context_.get_shard_id(),
@@ -127,15 +130,18 @@ void CatchUp::update_job(uint32_t base_index) {
   };
   if (is_active(*replica) && is_partial(*replica) &&
       std::ranges::none_of(context_.get_base(base_index).pool_replicas, is_unwritable)) {
-    enqueue_job(base_index);
+    enqueue_job(copy_queue_, base_index);
   } else {
+    const bool is_merge =
+        replica == find_merging_replica(context_.get_map(), context_.get_base(base_index)) &&
+        is_rule_enabled("pool.merge_queue");
     jobs_[base_index].is_queued = true;
-    queue_.push_front(base_index);
+    (is_merge ? merge_queue_ : copy_queue_).base_indexes.push_front(base_index);
   }
 }
 
-void CatchUp::enqueue_job(uint32_t base_index) {
-  if (!std::exchange(jobs_[base_index].is_queued, true)) queue_.push_back(base_index);
+void CatchUp::enqueue_job(JobQueue& queue, uint32_t base_index) {
+  if (!std::exchange(jobs_[base_index].is_queued, true)) queue.base_indexes.push_back(base_index);
 }
 
 Task<> CatchUp::prepare_replicas() {
@@ -200,11 +206,11 @@ Task<> CatchUp::drop_lost_extents() {
   is_dropping_ = false;
 }
 
-Task<> CatchUp::run_worker() {
-  ++worker_count_;
-  while (!queue_.empty()) {
-    const uint32_t base_index = queue_.front();
-    queue_.pop_front();
+Task<> CatchUp::run_worker(JobQueue& queue) {
+  ++queue.worker_count;
+  while (!queue.base_indexes.empty()) {
+    const uint32_t base_index = queue.base_indexes.front();
+    queue.base_indexes.pop_front();
     auto job = jobs_.find(base_index);
     if (job == jobs_.end() || !std::exchange(job->second.is_queued, false)) continue;
     const Job started = job->second;
@@ -228,10 +234,10 @@ Task<> CatchUp::run_worker() {
       caught_up_replicas_.push_back({base_index, started.pool_epoch, digest.value_or(0)});
       jobs_.erase(job);
     } else {
-      enqueue_job(base_index);
+      enqueue_job(queue, base_index);
     }
   }
-  --worker_count_;
+  --queue.worker_count;
 }
 
 // Hosts' writes keep filling the target of a move, and would wait once it has no space for them.

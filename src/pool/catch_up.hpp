@@ -34,13 +34,18 @@ class CatchUp {
     bool is_queued = false;
   };
 
+  struct JobQueue {
+    std::deque<uint32_t> base_indexes;
+    uint32_t worker_count = 0;
+  };
+
   void confirm_sole_replicas();
   void update_job(uint32_t base_index);
-  void enqueue_job(uint32_t base_index);
+  void enqueue_job(JobQueue& queue, uint32_t base_index);
   Task<> prepare_replicas();
   Task<> discard_obsolete_replicas();
   Task<> drop_lost_extents();
-  Task<> run_worker();
+  Task<> run_worker(JobQueue& queue);
   void cancel_move_if_full(uint32_t base_index);
   Task<PoolStatus> catch_up_replica(uint32_t base_index, MapVersion pool_epoch);
   // Returns nothing if the replica must wait for another pool epoch.
@@ -54,8 +59,9 @@ class CatchUp {
   bool is_discarding_ = false;
   bool is_dropping_ = false;
   std::map<uint32_t, Job> jobs_;  // Until the replica has caught up.
-  std::deque<uint32_t> queue_;
-  uint32_t worker_count_ = 0;
+  // Copies may wait for space that only the end of a merge releases.
+  JobQueue merge_queue_;
+  JobQueue copy_queue_;
   std::vector<ReplicaReport> caught_up_replicas_;
   Timestamp next_proposal_time_{0};
 };

@@ -34,10 +34,45 @@ void OverwriteConfirmer::handle_tick() {
   for (auto position = base_indexes.begin(); position != base_indexes.end();) {
     const uint32_t base_index = *position++;
     const PoolReplica* own = context_.find_own_replica(base_index);
-    if (own == nullptr || own->state == ReplicaState::kInSync) {
+    if (own != nullptr && is_replaceable(base_index)) {
+      if (context_.store.is_space_short()) unmarked_indexes_.insert(base_index);
+    } else if (own == nullptr || own->state == ReplicaState::kInSync) {
       overwritten_.remove_untracked_replica(base_index);
     }
   }
+  propose_marks();
+}
+
+bool OverwriteConfirmer::is_replaceable(uint32_t base_index) const {
+  const BaseSlice& base = context_.get_base(base_index);
+  const PoolReplica* own = context_.find_own_replica(base_index);
+  return !base.may_use_sole_replica && own != nullptr && is_complete(*own) &&
+         count_pool_replicas(base, ReplicaState::kInSync) < kPoolReplicaCount &&
+         is_rule_enabled("pool.mark_before_release");
+}
+
+// Every other replica compares with this one in the current pool epoch before it is in sync.
+bool OverwriteConfirmer::is_overwrite_final(uint32_t base_index, MapVersion map_version) const {
+  const BaseSlice& base = context_.get_base(base_index);
+  return base.may_use_sole_replica && base.pool_epoch > map_version &&
+         context_.find_own_replica(base_index)->state == ReplicaState::kInSync &&
+         count_pool_replicas(base, ReplicaState::kInSync) == 1 &&
+         is_rule_enabled("pool.release_after_mark");
+}
+
+void OverwriteConfirmer::propose_marks() {
+  const Timestamp now = context_.scheduler.get_time();
+  if (now < next_proposal_time_) return;
+  std::vector<ReplicaReport> replicas;
+  for (const uint32_t base_index : std::exchange(unmarked_indexes_, {})) {
+    if (is_replaceable(base_index)) {
+      replicas.push_back({base_index, context_.get_base(base_index).pool_epoch});
+    }
+  }
+  if (replicas.empty()) return;
+  record_probe("pool.mark_before_release");
+  next_proposal_time_ = now + context_.options.failure_timeout;
+  context_.control.propose(make_confirmation_transition(std::move(replicas)));
 }
 
 void OverwriteConfirmer::confirm_urgent_batch() {
@@ -80,6 +115,9 @@ std::optional<std::vector<ShardId>> OverwriteConfirmer::list_confirming_peers(
     uint32_t base_index) const {
   const ClusterMap& map = context_.get_map();
   const BaseSlice& base = context_.get_base(base_index);
+  if (is_replaceable(base_index) && count_active_replicas(base) < kPoolReplicaCount) {
+    return std::nullopt;
+  }
   // Any other replica copies from these before it is in sync.
   if (count_pool_replicas(base, ReplicaState::kInSync) != 0) {
     return list_active_peers(base, context_.get_shard_id());
@@ -89,7 +127,9 @@ std::optional<std::vector<ShardId>> OverwriteConfirmer::list_confirming_peers(
     return std::nullopt;
   }
   // An undo returns only to the versions of a replica that can become in sync without this one.
-  const bool skips_down_nodes = can_merge_without_down_nodes(map, base);
+  const bool skips_down_nodes = is_rule_enabled("pool.mark_before_release")
+                                    ? is_complete(*context_.find_own_replica(base_index))
+                                    : can_merge_without_down_nodes(map, base);
   std::vector<ShardId> peers = list_unmerged_replicas(context_, base_index);
   std::erase_if(peers, [&](ShardId peer) {
     const PoolReplica& replica = *std::ranges::find(base.pool_replicas, peer, &PoolReplica::shard);
@@ -106,14 +146,16 @@ void OverwriteConfirmer::confirm_new_blocks() {
 Task<> OverwriteConfirmer::confirm_batch(std::vector<StoredBlock> blocks) {
   Scheduler& scheduler = context_.scheduler;
   uint64_t inactive_count = 0;
+  std::optional<MapVersion> first_map_version;
   for (Duration delay{0}; !blocks.empty();
        delay =
            std::clamp(2 * delay, scheduler.get_tick_interval(), context_.options.failure_timeout)) {
     co_await scheduler.wait_until(scheduler.get_time() + delay);
     if (!context_.is_serving) continue;
     // At the first attempt, the home's write is usually still on its way to the other replicas.
-    const bool needs_copy = delay != Duration{0} && has_blocked_write();
-    Attempt attempt{.request = {.flags = needs_copy ? kConfirmBlocksWrites : 0}};
+    first_map_version = first_map_version.value_or(context_.get_map().version);
+    Attempt attempt{.first_map_version = *first_map_version,
+                    .needs_copy = delay != Duration{0} && has_blocked_write()};
     co_await confirm_blocks(std::move(blocks), attempt);
     blocks = std::move(attempt.unconfirmed_blocks);
     inactive_block_count_ -= inactive_count;
@@ -124,33 +166,39 @@ Task<> OverwriteConfirmer::confirm_batch(std::vector<StoredBlock> blocks) {
 }
 
 Task<> OverwriteConfirmer::confirm_blocks(std::vector<StoredBlock> blocks, Attempt& attempt) {
-  std::map<std::vector<ShardId>, std::vector<StoredBlock>> blocks_by_peers;
+  std::map<Query, std::vector<StoredBlock>> blocks_by_query;
   for (const StoredBlock& block : blocks) {
-    if (context_.find_own_replica(block.base_index) == nullptr) {
+    // A replica that only promises to copy the overwrite could still be merged without this one.
+    const bool needs_mark = attempt.needs_copy && is_replaceable(block.base_index);
+    if (needs_mark) unmarked_indexes_.insert(block.base_index);
+    if (context_.find_own_replica(block.base_index) == nullptr ||
+        (context_.store.is_space_short() &&
+         is_overwrite_final(block.base_index, attempt.first_map_version))) {
       overwritten_.release_block(block);
-    } else if (const auto peers = list_confirming_peers(block.base_index)) {
-      blocks_by_peers[*peers].push_back(block);
+    } else if (auto peers = list_confirming_peers(block.base_index)) {
+      blocks_by_query[{std::move(*peers), attempt.needs_copy && !needs_mark}].push_back(block);
     } else {
       attempt.unconfirmed_blocks.push_back(block);
     }
   }
   std::vector<Task<>> queries;
-  queries.reserve(blocks_by_peers.size());
-  for (auto& [peers, shared_blocks] : blocks_by_peers) {
-    queries.push_back(query_peers(peers, std::move(shared_blocks), attempt));
+  queries.reserve(blocks_by_query.size());
+  for (auto& [query, shared_blocks] : blocks_by_query) {
+    queries.push_back(query_peers(query, std::move(shared_blocks), attempt));
   }
   for (Task<>& query : queries) co_await query;
   context_.scheduler.notify_change();
 }
 
-Task<> OverwriteConfirmer::query_peers(std::vector<ShardId> peers, std::vector<StoredBlock> blocks,
+Task<> OverwriteConfirmer::query_peers(Query query, std::vector<StoredBlock> blocks,
                                        Attempt& attempt) {
+  const ConfirmRequest request{.flags = query.needs_copy ? kConfirmBlocksWrites : 0};
   for (std::span<const StoredBlock> rest(blocks); !rest.empty();) {
     const auto part = rest.first(std::min(rest.size(), kMaxFetchedBlockCount));
     rest = rest.subspan(part.size());
     ByteVector confirmations(part.size(), std::byte{1});
-    for (const ShardId peer : peers) {
-      const ByteVector reply = co_await peers_.confirm_overwrites(peer, attempt.request, part);
+    for (const ShardId peer : query.peers) {
+      const ByteVector reply = co_await peers_.confirm_overwrites(peer, request, part);
       std::ranges::transform(confirmations, reply, confirmations.begin(), std::bit_and());
     }
     co_await context_.scheduler.acquire_cpu_time(std::ssize(part) * kConfirmationCost);

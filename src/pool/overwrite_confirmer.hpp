@@ -44,10 +44,25 @@ class OverwriteConfirmer {
  private:
   // The result of one attempt to confirm some blocks.
   struct Attempt {
-    ConfirmRequest request;
+    MapVersion first_map_version = 0;  // Of the first attempt for these blocks.
+    bool needs_copy = false;
     std::vector<StoredBlock> unconfirmed_blocks;
   };
 
+  struct Query {
+    std::vector<ShardId> peers;
+    bool needs_copy = false;
+
+    friend auto operator<=>(const Query&, const Query&) = default;
+  };
+
+  // Whether this is the only complete replica, but the others may still become in sync without it,
+  // which undoes the overwrites that they lack. BaseSlice::may_use_sole_replica ends that.
+  [[nodiscard]] bool is_replaceable(uint32_t base_index) const;
+  // Proposes that mark for unmarked_indexes_.
+  void propose_marks();
+  // Whether no undo can reach an overwrite that the own replica had applied at `map_version`.
+  [[nodiscard]] bool is_overwrite_final(uint32_t base_index, MapVersion map_version) const;
   [[nodiscard]] bool has_blocked_write() const;
   // Whether the block's replica takes no writes, so that only a catch-up can release it.
   [[nodiscard]] bool is_inactive(const StoredBlock& block) const;
@@ -59,13 +74,15 @@ class OverwriteConfirmer {
   Task<> confirm_batch(std::vector<StoredBlock> blocks);
   // These release the confirmed blocks, and append the others to attempt.unconfirmed_blocks.
   Task<> confirm_blocks(std::vector<StoredBlock> blocks, Attempt& attempt);
-  Task<> query_peers(std::vector<ShardId> peers, std::vector<StoredBlock> blocks, Attempt& attempt);
+  Task<> query_peers(Query query, std::vector<StoredBlock> blocks, Attempt& attempt);
 
   ShardContext& context_;
   PeerLinks& peers_;
   OverwrittenBlocks& overwritten_;
   uint64_t inactive_block_count_ = 0;  // As of the last attempt of each batch.
   Timestamp blocked_until_{0};
+  std::set<uint32_t> unmarked_indexes_;  // Of replaceable replicas whose kept space is needed.
+  Timestamp next_proposal_time_{0};
 };
 
 }  // namespace symblock::pool

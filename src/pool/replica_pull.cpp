@@ -369,6 +369,10 @@ class ReplicaPull {
         changes.erased_completion_ranges = {context_.get_key_range(options_.base_index)};
       }
     }
+    if (store_.is_space_short() && is_already_stored(changes, is_final) &&
+        is_rule_enabled("pool.merge_without_space")) {
+      co_return status;
+    }
     std::span<const RecordHeader> rest(changes.completions);
     for (bool is_first = true; status == PoolStatus::kOk && (is_first || !rest.empty());
          is_first = false) {

@@ -108,9 +108,14 @@ std::optional<ByteVector> encode_reply(ShardContext& context, const CompareReque
 Task<> compare_replica(ShardContext& context, RequestOrigin origin, CompareRequest request,
                        std::vector<ExtentDigest> digests) {
   if (is_rule_enabled("pool.compare_barrier")) {
-    const PoolStatus status =
-        co_await context.synchronize_replica(request.base_index, origin.map_version);
-    // A replacement that its full file system could not even create has nothing.
+    const PoolReplica* own = context.find_own_replica(request.base_index, origin.map_version);
+    PoolStatus status = PoolStatus::kNoSpace;
+    // This shard's space may wait for a merge that compares with the sender in turn.
+    if (own == nullptr || !is_partial(*own) || context.is_replica_created(request.base_index) ||
+        !context.store.is_space_short() || !is_rule_enabled("pool.compare_without_space")) {
+      status = co_await context.synchronize_replica(request.base_index, origin.map_version);
+    }
+    // A replacement that could not even be created for lack of space has nothing.
     if (status == PoolStatus::kNoSpace &&
         is_partial(*context.find_own_replica(request.base_index)) &&
         is_rule_enabled("pool.compare_unstored_replica")) {

@@ -51,6 +51,12 @@ const Replica* ShardContext::find_stored_replica(uint32_t base_index) const {
                                                                                 : nullptr;
 }
 
+bool ShardContext::is_replica_created(uint32_t base_index) const {
+  const PoolReplica* own = find_own_replica(base_index);
+  return own != nullptr &&
+         store.get_index().get_replica(base_index).pending_state.since_epoch == own->since_epoch;
+}
+
 bool ShardContext::is_replica_obsolete(uint32_t base_index) const {
   if (!is_serving || !store.get_index().get_replicas().contains(base_index)) return false;
   const PoolReplica* listed = find_own_replica(base_index);
@@ -85,7 +91,14 @@ Task<PoolStatus> ShardContext::synchronize_replica(uint32_t base_index,
                                                    MapVersion map_version) const {
   // The catch-up that follows copies these extents again.
   if (can_drop_lost_extents(base_index, map_version)) store.drop_lost_extents(base_index);
-  co_await store.wait_for_space(estimate_slot_count(0, kStateOperationCount), kLookupCost);
+  // A merge appends no state, and kept versions may fill the log until it has ended.
+  const auto can_prepare = [this, base_index] {
+    return store.has_space(estimate_slot_count(0, kStateOperationCount), false) ||
+           (is_replica_created(base_index) &&
+            find_own_replica(base_index)->state != ReplicaState::kInSync &&
+            is_rule_enabled("pool.merge_without_space"));
+  };
+  co_await scheduler.wait_for_condition(can_prepare, kLookupCost);
   prepare_replica(base_index);
   const int error = co_await store.get_log().commit();
   bool is_updated = false;

@@ -56,6 +56,8 @@ struct ShardContext {
   [[nodiscard]] const PoolReplica* find_own_replica(uint32_t base_index,
                                                     MapVersion map_version = UINT32_MAX) const;
 
+  // Whether the map lists an own replica, and prepare_replica has appended its first state.
+  [[nodiscard]] bool is_replica_created(uint32_t base_index) const;
   // Whether prepare_replica would discard the stored replica.
   [[nodiscard]] bool is_replica_obsolete(uint32_t base_index) const;
   // Appends what makes the stored replica agree with the map, which may discard its contents.

@@ -314,7 +314,7 @@ TEST_F(PoolStorage, WritesThatFillTheFileDuringACheckpointStartAnother) {
     const bool has_timed_out = home->wait_for_reply(tag).is_closed;
     EXPECT_EQ(has_timed_out, !disabled_rule.empty());
   }
-  EXPECT_EQ(home->read_from(1, 0, 200).versions, BlockVersions(200, 46));
+  EXPECT_EQ(home->read_from(1, 0, 256).versions, BlockVersions(256, 46));
 }
 
 TEST_F(PoolStorage, RefusesAnotherFormatVersionClusterOrShard) {

@@ -10,9 +10,9 @@
 
 namespace symblock {
 
-class MemoryBudget {
+class FrontEndMemoryBudget {
  public:
-  explicit MemoryBudget(uint64_t max_bytes) : max_bytes_(max_bytes) {}
+  explicit FrontEndMemoryBudget(uint64_t max_bytes) : max_bytes_(max_bytes) {}
 
   // The first `requester` that is refused goes first, so that long requests do not starve. It calls
   // cancel_wait before it asks again, or closes.

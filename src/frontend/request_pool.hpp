@@ -29,7 +29,7 @@ class RequestPool {
   // One connection's share: the buffers of its requests, and its unsent replies.
   struct Account {
     VolumeId volume_id = 0;
-    MemoryBudget* host_budget = nullptr;  // Null if the host may use the whole limit.
+    FrontEndMemoryBudget* host_budget = nullptr;  // Null if the host may use the whole limit.
     uint64_t request_bytes = 0;
     uint64_t output_bytes = 0;
     bool is_limited = true;  // By max_account_bytes.
@@ -70,7 +70,7 @@ class RequestPool {
   const RequestFactory create_request_;
   const uint64_t max_account_bytes_;
   const uint64_t max_total_bytes_;
-  MemoryBudget budget_;
+  FrontEndMemoryBudget budget_;
   uint64_t unused_bytes_ = 0;
   std::array<RequestList, 32> unused_;  // By the logarithm of the capacity.
 };

@@ -27,8 +27,8 @@ struct ThreadContext {
   const FrontEndOptions& options;
   ClusterAccess& cluster;
   RequestPool& pool;
-  MemoryBudget* host_budget;         // See RequestPool::Account.
-  WaitingList& waiting_connections;  // Their owner calls resume after each batch.
+  FrontEndMemoryBudget* host_budget;  // See RequestPool::Account.
+  WaitingList& waiting_connections;   // Their owner calls resume after each batch.
   RequestMetrics& metrics;
   std::function<void(std::string reason)> record_refusal;
 };

@@ -58,7 +58,7 @@ struct ClientGroup {
 
   void remove_finished() { connections.remove_if(std::mem_fn(&nbd::NbdConnection::is_finished)); }
 
-  MemoryBudget budget;
+  FrontEndMemoryBudget budget;
   std::list<nbd::NbdConnection> connections;
   ClusterAccess cluster;  // Destroyed before the connections, whose requests it refers to.
   const nbd::ThreadContext context;

@@ -9,8 +9,8 @@
 namespace symblock::nbd {
 
 Transmission::Transmission(Reactor& reactor, Connection& output, Negotiation& negotiation,
-                           AttachedVolume& volume, RequestPool& pool, MemoryBudget* host_budget,
-                           CloseCallback close_connection)
+                           AttachedVolume& volume, RequestPool& pool,
+                           FrontEndMemoryBudget* host_budget, CloseCallback close_connection)
     : output_(ReplyOutput{output}),
       export_(negotiation.get_export()),
       volume_(volume),

@@ -30,7 +30,7 @@ class Transmission final : private AttachedVolume::Handler {
 
   // Ends the handshake of `negotiation`. `volume` is open.
   Transmission(Reactor& reactor, Connection& output, Negotiation& negotiation,
-               AttachedVolume& volume, RequestPool& pool, MemoryBudget* host_budget,
+               AttachedVolume& volume, RequestPool& pool, FrontEndMemoryBudget* host_budget,
                CloseCallback close_connection);
   // Requires that no request is unfinished, or that the client has been destroyed.
   ~Transmission() override;

@@ -69,7 +69,7 @@ void HeldWrites::add_write(Request& request, bool needs_challenge) {
   HeldWrite& write = add_request(request, request.get_range());
   if (!needs_challenge) return;
   write.challenge_.emplace(home_.shard, request,
-                           [this, &write](Challenge::State) { wake_write(write); });
+                           [this, &write](PendingChallenge::State) { wake_write(write); });
 }
 
 void HeldWrites::add_lock_request(Request& request, const BlockRange& range) {

@@ -28,7 +28,7 @@ class HeldWrite {
   ~HeldWrite();
 
   [[nodiscard]] bool has_failed() const {
-    return challenge_ && challenge_->get_state() == Challenge::State::kFailed;
+    return challenge_ && challenge_->get_state() == PendingChallenge::State::kFailed;
   }
 
  private:
@@ -42,7 +42,7 @@ class HeldWrite {
 
   Neighbors& get_neighbors(uint64_t block) { return neighbors_[block - range_.first_block]; }
   [[nodiscard]] bool is_unanswered() const {
-    return challenge_ && challenge_->get_state() == Challenge::State::kPending;
+    return challenge_ && challenge_->get_state() == PendingChallenge::State::kPending;
   }
 
   HeldWrites& writes_;
@@ -52,7 +52,7 @@ class HeldWrite {
   uint32_t queued_block_count_ = 0;  // The blocks in which it has a previous write.
   bool takes_lock_ = false;
   bool is_suspended_ = false;  // Its request is in one of the two lists of HeldWrites.
-  std::optional<Challenge> challenge_;
+  std::optional<PendingChallenge> challenge_;
   ListHook hook_;
 };
 

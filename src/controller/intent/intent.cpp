@@ -195,18 +195,18 @@ bool Intent::check_own_lock() {
 
 void Intent::send_challenge() {
   challenge_.emplace(home_.shard, *request_,
-                     [&home = home_](Challenge::State) { home.schedule_full_run(); });
+                     [&home = home_](PendingChallenge::State) { home.schedule_full_run(); });
 }
 
 // With all blocks locked, every write that this one replaces was submitted before the challenge.
 bool Intent::await_confirmation() {
   if (is_rule_enabled("confirm_senders")) {
     if (!challenge_ && !home_.shard.challenges.has_writer_timed_out(*request_)) send_challenge();
-    if (!challenge_ || challenge_->get_state() == Challenge::State::kFailed) {
+    if (!challenge_ || challenge_->get_state() == PendingChallenge::State::kFailed) {
       refuse_request(IoStatus::kUnconfirmed);
       return true;
     }
-    if (challenge_->get_state() == Challenge::State::kPending) {
+    if (challenge_->get_state() == PendingChallenge::State::kPending) {
       // A fence waits for this intent, and its host may be the silent one.
       const IoStatus status = home_.shard.router.check_permission(*request_);
       if (status != IoStatus::kOk) refuse_request(status);

@@ -166,7 +166,7 @@ class Intent {
   std::deque<std::shared_ptr<Attempt>> later_attempts_;  // Of the following parts, without a gap.
   uint32_t speculation_position_ = 0;  // Of the part at which a speculation has last failed.
   bool has_speculated_ = false;        // Parts after position_ may be locked.
-  std::optional<Challenge> challenge_;
+  std::optional<PendingChallenge> challenge_;
 };
 
 }  // namespace symblock

@@ -134,15 +134,16 @@ void PeerLink::handle_ack(const MirrorAck& ack) {
 void PeerLink::relay_challenge(const WriteChallenge& challenge) {
   const auto entry = requests_.find(challenge.tag);
   if (entry == requests_.end()) return;
-  const auto relay_answer = [this, challenge](Challenge::State state) {
+  const auto relay_answer = [this, challenge](PendingChallenge::State state) {
     if (Channel* channel = find_channel()) {
-      channel->send(MessageType::kWriteConfirmation,
-                    WriteConfirmation{challenge, state == Challenge::State::kConfirmed ? 1U : 0U});
+      channel->send(
+          MessageType::kWriteConfirmation,
+          WriteConfirmation{challenge, state == PendingChallenge::State::kConfirmed ? 1U : 0U});
     }
   };
   PendingRequest& request = entry->second;
   request.challenge =
-      std::make_unique<Challenge>(context_, request.origin, challenge.time, relay_answer);
+      std::make_unique<PendingChallenge>(context_, request.origin, challenge.time, relay_answer);
 }
 
 void PeerLink::handle_io_reply(const IoReply& reply, ByteSpan body) {

@@ -79,7 +79,7 @@ class PeerLink final : public Link {
     ReplyCallback callback;
     uint32_t cost = 0;
     ReplyTarget origin;
-    std::unique_ptr<Challenge> challenge;
+    std::unique_ptr<PendingChallenge> challenge;
   };
 
   bool handle_reply(const Message& message) override;

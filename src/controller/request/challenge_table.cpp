@@ -16,9 +16,9 @@ constexpr size_t kMaxRememberedTimeoutCount = 4096;
 
 }  // namespace
 
-Challenge::Challenge(ShardContext& context, const Request& request, Callback callback)
-    : Challenge(context, request.reply, context.router.get_recent_writes().advance_clock(),
-                std::move(callback)) {
+PendingChallenge::PendingChallenge(ShardContext& context, const Request& request, Callback callback)
+    : PendingChallenge(context, request.reply, context.router.get_recent_writes().advance_clock(),
+                       std::move(callback)) {
   record_probe("controller.write_challenged");
   ++context.metrics.challenge_count;
   if (state_ != State::kPending || !is_rule_enabled("time_out_challenges")) return;
@@ -36,8 +36,8 @@ Challenge::Challenge(ShardContext& context, const Request& request, Callback cal
   table.timeouts_.at(exponent).push_back(*this);
 }
 
-Challenge::Challenge(ShardContext& context, const ReplyTarget& target, ShardTime time,
-                     Callback callback)
+PendingChallenge::PendingChallenge(ShardContext& context, const ReplyTarget& target, ShardTime time,
+                                   Callback callback)
     : context_(context),
       key_(target.channel_id, target.tag),
       time_(time),
@@ -51,7 +51,7 @@ Challenge::Challenge(ShardContext& context, const ReplyTarget& target, ShardTime
                                              WriteChallenge{target.tag, time});
 }
 
-void Challenge::finish(State state) {
+void PendingChallenge::finish(State state) {
   key_hook_.unlink();
   timeout_hook_.unlink();
   state_ = state;
@@ -64,8 +64,8 @@ bool ChallengeTable::handle_confirmation(const Channel& channel, ByteSpan body) 
   const auto entry = challenges_.find({channel.get_id(), confirmation->challenge.tag});
   if (entry != challenges_.end() && (entry->time_ == confirmation->challenge.time ||
                                      !is_rule_enabled("match_confirmation_to_challenge"))) {
-    entry->finish(confirmation->is_writer_running != 0 ? Challenge::State::kConfirmed
-                                                       : Challenge::State::kFailed);
+    entry->finish(confirmation->is_writer_running != 0 ? PendingChallenge::State::kConfirmed
+                                                       : PendingChallenge::State::kFailed);
   }
   return true;
 }
@@ -74,7 +74,7 @@ void ChallengeTable::handle_close(const Channel& channel) {
   if (!is_rule_enabled("fail_challenges_at_close")) return;
   auto entry = challenges_.lower_bound({channel.get_id(), 0});
   while (entry != challenges_.end() && entry->key_.first == channel.get_id()) {
-    (entry++)->finish(Challenge::State::kFailed);
+    (entry++)->finish(PendingChallenge::State::kFailed);
   }
 }
 
@@ -92,11 +92,11 @@ bool ChallengeTable::handle_tick() {
     while (!challenges.empty() && challenges.front().expiry_tick_ <= tick_) {
       record_probe("controller.challenge_timeout");
       ++context_.metrics.challenge_timeout_count;
-      Challenge& challenge = challenges.front();
+      PendingChallenge& challenge = challenges.front();
       if (last_timeouts_.size() == kMaxRememberedTimeoutCount) last_timeouts_.clear();
       last_timeouts_[{challenge.key_.first, challenge.writer_id_}] = {
           context_.router.get_arrival_count(), challenge.timeout_count_};
-      challenge.finish(Challenge::State::kFailed);
+      challenge.finish(PendingChallenge::State::kFailed);
     }
     has_timeouts |= !challenges.empty();
   }

@@ -18,7 +18,7 @@ struct Request;
 struct ShardContext;
 
 // Its construction sends it to the requester, and its destruction discards any later answer.
-class Challenge {
+class PendingChallenge {
  public:
   enum class State : uint8_t {
     kPending,
@@ -30,9 +30,10 @@ class Challenge {
   using Callback = std::function<void(State state)>;
 
   // For a request that this shard executes.
-  Challenge(ShardContext& context, const Request& request, Callback callback);
+  PendingChallenge(ShardContext& context, const Request& request, Callback callback);
   // Relays the home's challenge of a forwarded request, and has no timeout of its own.
-  Challenge(ShardContext& context, const ReplyTarget& target, ShardTime time, Callback callback);
+  PendingChallenge(ShardContext& context, const ReplyTarget& target, ShardTime time,
+                   Callback callback);
 
   [[nodiscard]] State get_state() const { return state_; }
 
@@ -74,11 +75,11 @@ class ChallengeTable {
   [[nodiscard]] bool has_writer_timed_out(const Request& request) const;
 
  private:
-  friend class Challenge;
+  friend class PendingChallenge;
 
   struct KeyOfChallenge {
-    using type = Challenge::Key;  // NOLINT(readability-identifier-naming)
-    const type& operator()(const Challenge& challenge) const { return challenge.key_; }
+    using type = PendingChallenge::Key;  // NOLINT(readability-identifier-naming)
+    const type& operator()(const PendingChallenge& challenge) const { return challenge.key_; }
   };
 
   struct Timeout {
@@ -89,14 +90,14 @@ class ChallengeTable {
   ShardContext& context_;
   uint64_t tick_ = 0;
   std::map<std::pair<ChannelId, WriterId>, Timeout> last_timeouts_;
-  boost::intrusive::multiset<Challenge,
-                             boost::intrusive::member_hook<
-                                 Challenge, decltype(Challenge::key_hook_), &Challenge::key_hook_>,
-                             boost::intrusive::key_of_value<KeyOfChallenge>,
-                             boost::intrusive::constant_time_size<false>>
+  boost::intrusive::multiset<
+      PendingChallenge,
+      boost::intrusive::member_hook<PendingChallenge, decltype(PendingChallenge::key_hook_),
+                                    &PendingChallenge::key_hook_>,
+      boost::intrusive::key_of_value<KeyOfChallenge>, boost::intrusive::constant_time_size<false>>
       challenges_;
   // By timeout exponent, each in the order of expiry.
-  std::array<IntrusiveList<Challenge, &Challenge::timeout_hook_>,
+  std::array<IntrusiveList<PendingChallenge, &PendingChallenge::timeout_hook_>,
              kMaxTimeoutCount + kBulkTimeoutExponent + 1>
       timeouts_;
 };

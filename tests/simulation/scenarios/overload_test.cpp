@@ -70,8 +70,11 @@ TEST(Overload, LogThatFloodsItsHomeQueuesInTheHostsAndIsSpread) {
     script(scenario);
   };
   EXPECT_EQ(run_script(burst_script, make_overload_options(), 1), "");
+  // Held writes also slow the hosts, which keeps the queue just below the timeout without credits.
+  masking_rule = "confirm_senders";
   EXPECT_EQ(run_script(burst_script, make_overload_options(), 1, "share_credits"),
             "script: expected a queue below the failure timeout");
+  masking_rule = {};
 }
 
 TEST(Overload, FloodedHomeIsRelievedBeforeTheSecondRound) {

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "map/data_loss.hpp"
+#include "simulation/cluster/slice_moves.hpp"
 #include "simulation/scenarios/part_frames.hpp"
 #include "simulation/scenarios/scenario.hpp"
 
@@ -181,6 +182,92 @@ TEST(OrphanedWrite, CompletesAroundAStagedBlockThatIsDamagedOnBothReplicas) {
     });
   };
   run_scenario({}, script, make_staged_write_options());
+}
+
+// The writes lie within these blocks, each of which starts as a slice of its own.
+constexpr uint64_t kFirstSmallBlock = kBlock - 2;
+constexpr uint64_t kSmallBlockCount = 6;
+
+// Destroys the caches, kills the home or changes the slice of a random block.
+void disturb_small_slice(Scenario& scenario) {
+  Random& random = scenario.get_world().get_random();
+  const uint64_t block = kFirstSmallBlock + random.draw_below(kSmallBlockCount);
+  const RoutingKey key = scenario.get_key(block);
+  const Slice slice = scenario.get_slice(block);
+  ControlPort& port = scenario.get_replica(0).get_control_port();
+  const uint64_t fault_index = random.draw_below(6);
+  if (fault_index < 2) {
+    destroy_caches(scenario, block);
+  } else if (fault_index == 2 && slice.home) {
+    scenario.get_home(block).kill();
+    scenario.start_all();
+  } else {
+    port.propose(random.draw_value(
+        {make_forced_swap(key), make_forced_merge(key), make_forced_split({key})}));
+  }
+}
+
+void spread_small_slices(Scenario& scenario) {
+  Random& random = scenario.get_world().get_random();
+  for (uint64_t block = kFirstSmallBlock; block < kFirstSmallBlock + kSmallBlockCount; ++block) {
+    const RoutingKey key = scenario.get_key(block);
+    ControlPort& port = scenario.get_replica(0).get_control_port();
+    port.propose(make_forced_split({key}));
+    scenario.run_for(3 * kShortDelay);
+    for (int count = random.draw_between(0, 2); count > 0; --count) {
+      SimulatedNode& node = random.draw_element(scenario.get_nodes());
+      if (!node.is_controller()) continue;
+      port.propose(make_forced_copy(key, scenario.get_shard(node)));
+      scenario.run_for(3 * kShortDelay);
+      port.propose(make_forced_swap(key));
+      scenario.run_for(kShortDelay);
+    }
+  }
+  scenario.wait_for_redundancy();
+}
+
+// A write of up to 1 MiB has all parts of a step in flight together.
+TEST(PipelinedWrite, IsAtomicThroughSliceChangesAndLosses) {
+  const auto script = [](Scenario& scenario) {
+    Random& random = scenario.get_world().get_random();
+    scenario.run_admin_request({.operation = AdminOperation::kPauseBalancer});
+    spread_small_slices(scenario);
+    for (int round = 0; round < 8; ++round) {
+      scenario.write(0, kFirstSmallBlock, kSmallBlockCount);
+      scenario.flush(0);
+      FrameTrap& trap = trap_part_request(scenario, random.draw_between(0, 24));
+      for (size_t host_index = random.draw_between(1U, 3U); host_index-- > 0;) {
+        const uint64_t first_index = random.draw_below(3);
+        scenario.submit(host_index, random.draw_chance(0.2) ? kTrim : kWrite,
+                        kFirstSmallBlock + first_index,
+                        kSmallBlockCount - first_index - random.draw_below(2));
+      }
+      scenario.run_until([&] { return !trap.held_streams.empty(); }, kShortDelay);
+      trap.is_armed = false;
+      scenario.run_for(random.draw_duration(10us, 2ms));
+      disturb_small_slice(scenario);
+      // This one interrupts a successor.
+      FrameTrap& second_trap = trap_part_request(scenario, random.draw_between(0, 24));
+      scenario.run_until([&] { return !second_trap.held_streams.empty(); }, kFailureTimeout);
+      second_trap.is_armed = false;
+      if (random.draw_chance(0.7)) disturb_small_slice(scenario);
+      scenario.run_for(random.draw_duration(1ms, kFailureTimeout));
+      scenario.run_for(kShortDelay);
+      scenario.end_faults();
+      scenario.run_for(kFailureTimeout);
+      scenario.wait_for_redundancy();
+      if (!summarize_health(*scenario.get_map()).lost_volumes.empty()) {
+        scenario.accept_loss(scenario.volume);
+      }
+      scenario.wait_for_requests();
+      scenario.read_back(scenario.volume);
+    }
+    scenario.finish_scenario();
+  };
+  ClusterOptions options = make_staged_write_options();
+  options.shard_cache_size = size_t{2} << 20;
+  options.control.base_slice_count = 8;
+  run_scenario({}, script, options);
 }
 
 // The successor loads no data for the lost part, which follows one that it sends in a pipeline.

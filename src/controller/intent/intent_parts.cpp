@@ -12,6 +12,8 @@ namespace symblock {
 namespace {
 
 constexpr size_t kMaxPipelinedPartCount = 64;
+// Bounds the data in transit, and what a failed speculation sends again.
+constexpr uint32_t kMaxPipelinedLength = kExtentSize;
 
 }  // namespace
 
@@ -72,27 +74,35 @@ uint32_t Intent::choose_part_length(PartOperation operation, uint32_t position) 
   return static_cast<uint32_t>(end - offset);
 }
 
-// A round trip per part would make overlapping writes across many slices wait for minutes. Larger
-// writes send their data one part at a time, which bounds the bytes in transit.
+// A round trip per part would make overlapping writes across many slices wait for minutes.
 bool Intent::can_pipeline(PartOperation operation) const {
   if (write_span_ == 0 || position_ < unstaged_length_ || !is_rule_enabled("pipeline_parts")) {
     return false;
   }
   if (operation == PartOperation::kConfirmLock || operation == PartOperation::kUnlock) return true;
-  return (value_.is_trim != 0 || value_.length <= kExtentSize) &&
-         (operation == PartOperation::kLockAndApply ||
-          (operation == PartOperation::kStage && position_ != speculation_position_));
+  if (value_.is_trim == 0 && value_.length > kExtentSize &&
+      !is_rule_enabled("pipeline_large_writes"))
+    return false;
+  return operation == PartOperation::kLockAndApply ||
+         (operation == PartOperation::kStage && position_ != speculation_position_);
 }
 
 void Intent::send_parts(PartOperation operation) {
-  const bool is_pipelined = can_pipeline(operation) &&
-                            position_ + choose_part_length(operation, position_) < value_.length;
+  const bool has_data = value_.is_trim == 0 && (operation == PartOperation::kStage ||
+                                                operation == PartOperation::kLockAndApply);
+  const auto can_add_part = [&](uint32_t position) {
+    return position < value_.length &&
+           (!has_data ||
+            position + choose_part_length(operation, position) - position_ <= kMaxPipelinedLength);
+  };
+  const bool is_pipelined =
+      can_pipeline(operation) && can_add_part(position_ + choose_part_length(operation, position_));
   const bool is_speculative = is_pipelined && operation == PartOperation::kStage;
   attempt_ = send_part(operation, position_, is_speculative);
   if (!attempt_ || !is_pipelined) return;
   has_speculated_ |= is_speculative;
   for (uint32_t position = position_ + attempt_->length;
-       position < value_.length && later_attempts_.size() + 1 < kMaxPipelinedPartCount;
+       can_add_part(position) && later_attempts_.size() + 1 < kMaxPipelinedPartCount;
        position += later_attempts_.back()->length) {
     // A resumed intent has not loaded the data of a lost part.
     if (operation == PartOperation::kLockAndApply &&

@@ -67,6 +67,23 @@ TEST(WriteProgress, OverlappingWritesWithDifferentFirstSlicesCompleteWithin30Sec
             "timeout: a wait above 30 s");
 }
 
+TEST(WriteProgress, OverlappingWritesAbove1MiBAcrossManySlicesCompleteWithin30Seconds) {
+  ClusterOptions options = make_overlap_options();
+  options.shard_cache_size = size_t{64} << 20;
+  const auto script = [](Scenario& scenario) {
+    split_into_blocks(scenario);
+    scenario.get_network().get_options().max_delay = 5ms;
+    for (size_t index = 0; index < 128; ++index) {
+      scenario.submit(index % scenario.get_hosts().size(), RequestType::kWrite, kBlock,
+                      kBlocksPerExtent + kSliceCount);
+    }
+    if (!wait_for_idle_hosts(scenario, 30s)) throw SimulationFailure("timeout: a wait above 30 s");
+    scenario.finish_scenario();
+  };
+  EXPECT_EQ(run_script(script, options, 1), "");
+  EXPECT_EQ(run_script(script, options, 1, "pipeline_large_writes"), "timeout: a wait above 30 s");
+}
+
 // The product's timeouts.
 ClusterOptions make_slow_link_options(uint32_t host_count) {
   return {

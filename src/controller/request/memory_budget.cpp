@@ -24,6 +24,8 @@ constexpr uint64_t kMinProgressSize = uint64_t{64} * 1024;
 // A full class is stalled if no request of it ends in this many ticks.
 constexpr uint32_t kStallTickCount = 10;
 constexpr uint32_t kStalledVolumeTickCount = 100;
+// A refused part returns after one tick, and a forwarded request after its host's back-off.
+constexpr uint32_t kPriorityTickCount = 50;
 
 }  // namespace
 
@@ -56,13 +58,21 @@ bool MemoryBudget::is_volume_limited(const Pool& pool, VolumeId volume_id, uint3
 }
 
 bool MemoryBudget::can_admit_above_half(Pool& pool, const MemoryAccount& account, uint32_t size,
-                                        VolumeId volume_id) {
-  if (is_volume_limited(pool, volume_id, size) || is_transfer_limited(pool, account, size)) {
+                                        const IoRequest& header) {
+  if (is_volume_limited(pool, header.volume_id, size) || is_transfer_limited(pool, account, size)) {
     return false;
   }
-  const bool can_admit =
-      pool.has_space(size) && (!pool.is_blocked || !is_rule_enabled("admit_in_turn"));
+  const bool must_yield = pool.priority_tick_count != 0 &&
+                          header.logical_time > pool.priority_time && pool.is_above_half(size) &&
+                          pool.used_size != 0;
+  const bool can_admit = !must_yield && pool.has_space(size) &&
+                         (!pool.is_blocked || !is_rule_enabled("admit_in_turn"));
   pool.was_full |= !can_admit;
+  if (account.channel.get_peer().kind != PeerKind::kHost && !must_yield && size <= pool.limit / 2 &&
+      is_rule_enabled("admit_oldest_peer_request")) {
+    pool.priority_time = header.logical_time;
+    pool.priority_tick_count = can_admit ? 0 : kPriorityTickCount;
+  }
   return can_admit;
 }
 
@@ -230,6 +240,7 @@ void MemoryBudget::handle_tick() {
   for (size_t index = 0; index < kMemoryClassCount; ++index) {
     Pool& pool = pools_[index];
     pool.used_size -= std::exchange(pool.closed_size, 0);
+    if (pool.priority_tick_count != 0) --pool.priority_tick_count;
     std::erase_if(pool.stalled_volumes, [&](const auto& entry) { return entry.second == tick_; });
     if (!std::exchange(pool.was_full, false)) {
       pool.progress_tick = tick_;

@@ -80,10 +80,10 @@ class MemoryBudget {
   void record_request(MemoryAccount& account) const { account.request_tick = tick_; }
   // Whether a request that has no reservation may take its memory now.
   [[nodiscard]] bool can_admit(const MemoryAccount& account, const Reservation& reservation,
-                               VolumeId volume_id) {
+                               const IoRequest& header) {
     Pool& pool = get_pool(reservation.memory_class);
     return (!pool.is_blocked && !pool.is_above_half(reservation.size)) ||
-           can_admit_above_half(pool, account, reservation.size, volume_id);
+           can_admit_above_half(pool, account, reservation.size, header);
   }
   // Returns false if the request must get kRetry instead.
   bool try_add_ticket(MemoryAccount& account, const ReplyTarget& reply, Reservation reservation);
@@ -138,6 +138,10 @@ class MemoryBudget {
     uint32_t progress_tick = 0;  // When an admitted request last ended, or the pool was not full.
     uint64_t closed_size = 0;    // The admitted requests of closed connections.
     FairQueue<Ticket> tickets;
+    // Of the oldest request of another shard that has not fitted. It has no ticket, so younger ones
+    // may use only the first half until it returns, or for the remaining ticks.
+    LogicalTime priority_time = 0;
+    uint32_t priority_tick_count = 0;
     // By channel: tickets whose turn came while their connection had much to transfer.
     std::map<ChannelId, TicketQueue> postponed_tickets;
     // By volume, the tick until which it may use only the first half of the pool.
@@ -151,7 +155,7 @@ class MemoryBudget {
   static bool is_transfer_limited(const Pool& pool, const MemoryAccount& account, uint32_t size);
   static bool is_volume_limited(const Pool& pool, VolumeId volume_id, uint32_t size);
   static bool can_admit_above_half(Pool& pool, const MemoryAccount& account, uint32_t size,
-                                   VolumeId volume_id);
+                                   const IoRequest& header);
   void start_transfer(MemoryAccount& account);
   void record_progress(MemoryAccount& account) const;
   void measure_output(MemoryAccount& account);

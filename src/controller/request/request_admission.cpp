@@ -134,11 +134,13 @@ bool RequestAdmission::accept_large_request(Channel& channel, const FrameHeader&
       (((header.flags & kIoHasReservation) != 0 &&
         budget_.try_take_memory(account, reservation, MemoryBudget::kReserved)) ||
        ((!requester.is_host || has_write_grant(channel, frame, header)) &&
-        budget_.can_admit(account, reservation, header.volume_id)))) {
+        budget_.can_admit(account, reservation, header)))) {
     budget_.add_memory(account, reservation.memory_class, MemoryBudget::kInput, reservation.size);
     return true;
   }
   record_probe("controller.payload_discarded");
+  // New requests are then younger than this one, which gives it priority in MemoryBudget.
+  if (!requester.is_host) context_.router.advance_logical_time();
   context_.router.send_reply(make_reply_target(channel, header),
                              requester.is_host ? IoStatus::kNeedsReservation : IoStatus::kRetry);
   if (requester.is_host && budget_.has_excess_output(account)) close_stalled_channel(channel);
@@ -204,11 +206,11 @@ bool RequestAdmission::charge_request(const IoRequest& header, RequestArrival& a
   if (requester.is_host) charge_credits(requester, reply, header);
   const Reservation reservation = make_reservation(header, requester.is_host, is_part);
   if (reservation.memory_class == MemoryClass::kNone) return true;
-  if (!arrival.has_memory && !budget_.can_admit(account, reservation, header.volume_id))
-      [[unlikely]] {
+  if (!arrival.has_memory && !budget_.can_admit(account, reservation, header)) [[unlikely]] {
     // Another shard keeps no payload to send again, so its host or its intent repeats the request.
     if (!requester.is_host || !budget_.try_add_ticket(account, reply, reservation)) {
       record_probe("controller.request_not_admitted");
+      if (!requester.is_host) context_.router.advance_logical_time();
       context_.router.send_reply(reply, IoStatus::kRetry);
     }
     return false;

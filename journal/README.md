@@ -31,6 +31,7 @@
 - [A loss of caches leaked payloads](orphaned-payloads.md)
 - [An accepted loss left a write partial outside the lost ranges](partial-write-after-accepted-loss.md)
 - [Sending the parts of a write together](pipelined-parts.md)
+- [Moves wait for the requests that they would restart](moves-and-slow-requests.md)
 - [A write that spans slices starved](spanning-write-starvation.md)
 - [With one pool node left, a move stopped writes across slices](unlock-with-one-pool-node.md)
 - [Writes that span slices](writes-across-slices.md)

@@ -22,5 +22,7 @@ Seed 3000000080 showed a wait above 30 s soon after the fourth visit was added.
 | 40 slices, one part at a time | More than 30: 41 writes complete in that time |
 | 40 slices, and 20 different first blocks | 4.6 |
 
-**Limits.** The data of a write above 1 MiB still travels one part at a time. Speculative parts fail whenever a mirror's window is full, and would then
-send megabytes again. Such a write has few parts per MiB unless its slices are tiny. A write with two parts gains nothing.
+**Writes above 1 MiB** at first kept sending their data one part at a time, because speculative parts fail whenever a mirror's window is full, and would then
+send megabytes again. But 128 writes of 1.16 MiB over the same 40 slices took more than 30 s. The limit is now 1 MiB of data in transit, for a write of any size, and they take 7.9 s.
+
+**Limits.** Parts that are whole extents still travel one at a time, and overlapping writes still take turns. A write with two parts gains nothing.

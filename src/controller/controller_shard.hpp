@@ -26,6 +26,8 @@ struct ControllerOptions {
   Duration combining_interval = std::chrono::microseconds(500);
   // A mirror gets an empty request after this long without one, to measure its latency. 0 is never.
   Duration probe_interval = std::chrono::milliseconds(15);
+  // After a move of a slice, its home reports no step of another one for this long.
+  Duration min_move_interval = std::chrono::seconds(1);
   // Writes wait for the next map version beyond this count. The rest of the counter's range is for
   // the writes in progress.
   uint64_t max_write_counter = uint64_t{3} << (kWriteCounterBits - 2);

@@ -5,6 +5,7 @@
 #include "base/test_hooks.hpp"
 #include "controller/home/slice_home.hpp"
 #include "controller/shard_context.hpp"
+#include "map/move_transitions.hpp"
 #include "map/slice_transitions.hpp"
 
 namespace symblock {
@@ -48,7 +49,11 @@ bool SliceTable::adopt_map(const ClusterMap* previous) {
   for (const size_t index : map.list_changed_bases(previous)) {
     adopt_base_slice(*map.base_slices[index], buckets_[index],
                      previous == nullptr ? 0 : previous->version);
-    for (const LocalCopy& copy : buckets_[index]) {
+    for (LocalCopy& copy : buckets_[index]) {
+      if (previous != nullptr &&
+          has_move_ended(previous->get_slice(copy.first_key), map.get_slice(copy.first_key))) {
+        copy.next_move_time = context_.reactor.get_time() + context_.options.min_move_interval;
+      }
       if (!copy.home) continue;
       copy.home->handle_map();
       has_resumed_slice |= previous == nullptr || !previous->get_slice(copy.first_key).home;
@@ -104,6 +109,7 @@ void SliceTable::adopt_slice(const Slice& slice, Bucket& old_copies, Bucket& buc
 
   LocalCopy& copy = bucket.emplace_back(make_unconfirmed_copy(std::move(cache), slice.epoch));
   copy.role = listed->role;
+  if (same != old_copies.end()) copy.next_move_time = same->next_move_time;
   if (slice.home) copy.home_shard = slice.home->shard;
   if (copy.role == CopyRole::kHome) {
     copy.cache->release_dropped_slots();

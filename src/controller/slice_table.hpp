@@ -24,6 +24,7 @@ struct LocalCopy {
   MapVersion epoch = 0;  // 0 for a recovered copy that no map has confirmed yet.
   CopyRole role = CopyRole::kRetained;
   ShardId home_shard;
+  Timestamp next_move_time{};  // The end of the slice's last move, plus min_move_interval.
 };
 
 class SliceTable {

@@ -57,7 +57,7 @@ Json move_slice(ClusterConnection& connection, const SliceMove& options) {
            get_final_placement(*map, slice) == target;
   };
   for (; is_move_pending(map->get_slice(key)); map = connection.fetch_map()) {
-    connection.report_progress("Copying the slice. The move continues if this command is ended.");
+    connection.report_progress("Moving the slice. The move continues if this command is ended.");
     std::this_thread::sleep_for(kMovePollInterval);
   }
   const Slice& slice = map->get_slice(key);

@@ -2,6 +2,7 @@
 
 #include <cerrno>
 
+#include "map/move_transitions.hpp"
 #include "map/resize_transitions.hpp"
 #include "map/slice_transitions.hpp"
 
@@ -12,6 +13,8 @@ bool apply_report(MapEditor& editor, const SliceReport& report) {
   switch (step) {
     case SliceStep::kCopy:
       return make_in_sync_transition(first_key, epoch)(editor).has_value();
+    case SliceStep::kSwap:
+      return complete_swap(editor, first_key, epoch);
     case SliceStep::kSplit:
       return make_split_transition(first_key, epoch)(editor).has_value();
     case SliceStep::kMerge:

@@ -10,7 +10,7 @@
 
 namespace symblock {
 
-enum class SliceStep : uint8_t { kCopy, kSplit, kMerge, kCleaning, kResumption, kCatchUp };
+enum class SliceStep : uint8_t { kCopy, kSplit, kMerge, kCleaning, kResumption, kCatchUp, kSwap };
 
 struct SliceReport {
   SliceStep step{};

@@ -26,8 +26,14 @@ void SliceFlusher::remove_inherited_volumes() {
 void SliceFlusher::start_flush(const RoundPointer& round) {
   if (!waiting_flushes_.empty() && waiting_flushes_.back().round == round) return;
   ++round->pending_part_count;
-  waiting_flushes_.push_back({round});
+  waiting_flushes_.push_back({round, home_.shard.reactor.get_time()});
   home_.schedule_full_run();
+}
+
+bool SliceFlusher::has_flush_started_by(Timestamp time) const {
+  const auto is_started = [&](const SliceFlush& flush) { return flush.start_time <= time; };
+  return std::ranges::any_of(waiting_flushes_, is_started) ||
+         std::ranges::any_of(sending_flushes_, is_started);
 }
 
 void SliceFlusher::advance_flushes() {

@@ -22,10 +22,12 @@ class SliceFlusher {
   [[nodiscard]] bool is_idle() const {
     return waiting_flushes_.empty() && sending_flushes_.empty() && inherited_volumes_.empty();
   }
+  [[nodiscard]] bool has_flush_started_by(Timestamp time) const;
 
  private:
   struct SliceFlush {
     RoundPointer round;
+    Timestamp start_time;
     PassPointer pass;  // Null until the volume's inherited records have committed.
     bool is_sending = false;
   };

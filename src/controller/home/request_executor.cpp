@@ -167,6 +167,23 @@ void RequestExecutor::drop_disconnected_requests() {
   waiting_requests_.for_each_queue(drop_requests);
 }
 
+LogicalTime RequestExecutor::find_oldest_write_time() {
+  LogicalTime time = intents_.find_oldest_write_time();
+  const auto add_request = [&](const Request& request) {
+    time = std::min(time, request.header.logical_time);
+  };
+  const auto add_queue = [&](const RequestsByAge& queue) {
+    const auto oldest =
+        std::ranges::find_if(queue, [&](const Request& request) { return needs_intent(request); });
+    if (oldest != queue.end()) add_request(*oldest);
+  };
+  held_writes_.for_each_write(add_request);
+  waiting_requests_.for_each_queue(add_queue);
+  add_queue(blocked_requests_);
+  add_queue(reserving_requests_);
+  return time;
+}
+
 RequestExecutor::Outcome RequestExecutor::finish_request(Request& request, IoStatus status) {
   home_.shard.router.finish_request(request, status);
   return Outcome::kHandled;

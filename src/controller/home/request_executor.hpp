@@ -29,6 +29,9 @@ class RequestExecutor {
 
   [[nodiscard]] HeldWrites& get_held_writes() { return held_writes_; }
   [[nodiscard]] bool has_waiting_requests() const { return !waiting_requests_.empty(); }
+  // Returns the logical time of the oldest write that is held, has an intent or a lock here, or
+  // waits to start an intent. Returns the maximum if there is none.
+  [[nodiscard]] LogicalTime find_oldest_write_time();
   [[nodiscard]] uint32_t get_request_count() const { return request_count_; }
 
  private:

@@ -137,6 +137,7 @@ void SliceHome::run_components() {
     marker_writer_.advance_marker();
   }
   if (is_active()) executor_.run_requests();
+  if (is_full_run) mover_.advance_move();
   log_.confirm_with_pool();
   needs_full_run_ |= committer_.is_waiting_for_pool() || (is_full_run && has_background_work());
   update_shard_state();
@@ -148,7 +149,8 @@ bool SliceHome::has_background_work() const {
   return !is_active() || cleaner_.should_clean() || log_.has_inherited_records() ||
          !locks_.get_locks().empty() || !intents_.is_idle() || executor_.has_waiting_requests() ||
          is_pool_backing_off_ || !flusher_.is_idle() || !destager_.get_pass()->is_finished() ||
-         resizer_.is_resizing() || repairer_.is_repairing() || is_caching_stopped();
+         mover_.has_pending_step() || resizer_.is_resizing() || repairer_.is_repairing() ||
+         is_caching_stopped();
 }
 
 void SliceHome::advance_activation() {

@@ -7,6 +7,7 @@
 #include "controller/durability/slice_flusher.hpp"
 #include "controller/home/request_executor.hpp"
 #include "controller/home/slice_loader.hpp"
+#include "controller/home/slice_mover.hpp"
 #include "controller/home/slice_resizer.hpp"
 #include "controller/replication/record_committer.hpp"
 
@@ -80,6 +81,7 @@ class SliceHome final : public HomeContext {
   SliceFlusher flusher_{*this, log_, destager_};
   SliceCopier copier_;
   SliceCleaner cleaner_{*this, log_, writer_, destager_, copier_};
+  SliceMover mover_{*this, log_, executor_, flusher_, copier_};
   SliceResizer resizer_{*this, log_, locks_};
   MarkerWriter marker_writer_{*this, committer_, destager_, repairer_};
   SliceLoader loader_{*this, log_};

@@ -45,6 +45,7 @@ class Intent {
   ~Intent();
 
   [[nodiscard]] const IntentId& get_id() const { return value_.id; }
+  [[nodiscard]] LogicalTime get_logical_time() const { return logical_time_; }
   [[nodiscard]] bool is_owner_of(const LockValue& lock) const {
     return lock.intent == value_.id && lock.first_block == own_block_;
   }

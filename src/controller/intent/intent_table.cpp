@@ -1,6 +1,7 @@
 #include "controller/intent/intent_table.hpp"
 
 #include <algorithm>
+#include <limits>
 
 #include "base/test_hooks.hpp"
 #include "controller/home/slice_home.hpp"
@@ -64,6 +65,16 @@ void IntentTable::close(RequestQueue& requests) {
     if (Request* request = intent->take_request()) requests.push_back(*request);
   }
   intents_.clear();
+}
+
+LogicalTime IntentTable::find_oldest_write_time() const {
+  LogicalTime time = std::numeric_limits<LogicalTime>::max();
+  for (const auto& intent : intents_) time = std::min(time, intent->get_logical_time());
+  for (const LockValue& lock : anchor_.locks.get_locks()) {
+    time =
+        std::min(time, get_first_write_version(static_cast<MapVersion>(lock.intent.map_version)));
+  }
+  return time;
 }
 
 void IntentTable::add_revoked_writes(std::set<RevokedWrite>& writes) const {

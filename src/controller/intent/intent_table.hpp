@@ -26,6 +26,8 @@ class IntentTable {
   }
 
   [[nodiscard]] bool is_idle() const { return intents_.empty() && unresumed_volumes_.empty(); }
+  // Returns the logical time of the oldest write that has an intent or a lock here, or the maximum.
+  [[nodiscard]] LogicalTime find_oldest_write_time() const;
   // Adds the unfinished intents of revoked sessions, and those that may not be known yet.
   void add_revoked_writes(std::set<RevokedWrite>& writes) const;
   // False while another intent may own the auxiliary blocks of `anchor`.

@@ -127,7 +127,9 @@ void SliceCopier::finish_copy() {
   }
   is_copy_complete_ = true;
   record_probe("controller.copy_completed");
-  if (!home_.has_mirror() && home_.cache.get_log().size() >= kUrgentRecordCount) {
+  if (home_.has_mirror()) {
+    home_.schedule_full_run();  // For SliceMover.
+  } else if (home_.cache.get_log().size() >= kUrgentRecordCount) {
     home_.shard.control.propose_urgently(
         make_in_sync_transition(home_.slice.first_key, home_.slice.epoch));
   } else {

@@ -14,7 +14,8 @@ class SliceCopier {
 
   [[nodiscard]] bool has_target() const { return get_follower().link != nullptr; }
   [[nodiscard]] bool is_copying() const { return get_follower().state == FollowerState::kCopying; }
-  // Whether "in sync" was proposed at this epoch, so that the syncing copy stays a witness.
+  // Whether "in sync" may have been proposed at this epoch, so that the syncing copy stays a
+  // witness.
   [[nodiscard]] bool is_copy_complete() const { return is_copy_complete_; }
   // Whether there is a syncing copy that has not refused blocks for long.
   [[nodiscard]] bool is_making_progress() const;
@@ -27,7 +28,8 @@ class SliceCopier {
   bool start_copy();
   // Returns whether it sent anything.
   bool send_copy_chunk(uint32_t block_count);
-  // Proposes "in sync" once the syncing copy has acknowledged the end.
+  // Proposes "in sync" once the syncing copy has acknowledged the end. SliceMover does so for a
+  // move.
   void finish_copy();
   // Whether check_copy_progress has an effect. A home that is not ticking asks at each sweep.
   [[nodiscard]] bool needs_progress_check() const;

@@ -55,7 +55,7 @@ struct ClusterOptions {
   bool marks_final_state = false;
 
   ControlOptions control = make_control_options();
-  ControllerOptions controller{.failure_timeout = kFailureTimeout};
+  ControllerOptions controller{.failure_timeout = kFailureTimeout, .min_move_interval = 5ms};
   PoolOptions pool{.failure_timeout = kFailureTimeout, .disk_probe_interval = kDiskTimeout / 5};
   ClientOptions client{.retry_interval = 10ms, .silence_timeout = 40ms};
   DatagramOptions datagrams;

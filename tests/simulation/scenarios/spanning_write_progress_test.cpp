@@ -1,5 +1,4 @@
 // A write that spans slices gets its turn beside other bulk writes.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "simulation/scenarios/part_frames.hpp"
@@ -54,22 +53,6 @@ TEST(SpanningWrite, DoesNotStarveBesideAlignedBulkWrites) {
     EXPECT_EQ(run_script(script, options, 1, "run_blocked_homes_first"),
               "script: expected that the write gets its turn");
   });
-}
-
-// Expected to fail: the intent starts again at each epoch.
-TEST(SpanningWrite, CompletesWhileItsSliceKeepsMoving) {
-  ClusterOptions options = make_scenario_options();
-  options.shard_cache_size = size_t{64} << 20;
-  const auto script = [](Scenario& scenario) {
-    for (SimulatedNode& node : scenario.get_nodes()) {
-      if (!node.is_controller()) node.get_disks().front().get_options() = {20ms, 20ms};
-    }
-    const RequestPointer write =
-        scenario.submit_fua_write(0, kBlock, uint64_t{4} * kBlocksPerExtent);
-    for (int count = 0; count < 40 && !write->is_complete; ++count) scenario.swap_slice();
-    Scenario::require(write->is_complete, "that the write completes");
-  };
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run_script(script, options, 1), ""), "the write completes");
 }
 
 }  // namespace

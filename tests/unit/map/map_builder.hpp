@@ -11,6 +11,7 @@
 #include "map/map_check.hpp"
 #include "map/map_format.hpp"
 #include "map/map_store.hpp"
+#include "map/move_transitions.hpp"
 #include "map/node_transitions.hpp"
 #include "map/pool_placement.hpp"
 #include "map/resize_transitions.hpp"
@@ -46,6 +47,8 @@ inline std::vector<SliceReport> list_slice_reports(const ClusterMap& map, const 
     if (!slice.home || slice.home->shard.node != node.id) continue;
     if (slice.syncing) {
       reports.push_back({SliceStep::kCopy, slice.first_key, slice.epoch});
+    } else if (is_swap_requested(slice)) {
+      reports.push_back({SliceStep::kSwap, slice.first_key, slice.epoch});
     } else if (slice.may_be_dirty && !slice.mirror) {
       reports.push_back({SliceStep::kCleaning, slice.first_key, slice.epoch});
     } else if (slice.mirror && !slice.split_keys.empty()) {

@@ -1,0 +1,36 @@
+# Moves wait for the requests that they would restart
+
+**Problem.** A new epoch restarts a slice's intents and flushes, and voids its confirmations. On real processes, a FUA write of 32 MiB was still pending after 15 s
+beside `slice move` in a loop: after 310 swaps in one run, and 130 moves with a copy in another.
+
+**Options.**
+
+| Option | Verdict |
+|---|---|
+| Hand an intent's progress to the next home | Not tried. It needs more stored state, and helps neither held writes nor flushes. |
+| Only a minimum duration of epochs | It must exceed the slowest write, and then delays every repeated move by that much. |
+| The home marks its slice as pinned in the map | Not tried. It needs a new field and two map versions, and the mark races with the moves. |
+| The home reports a step of each move, once its old writes have ended | Tried first. It failed 8 of 23 scripts; see below. |
+| The same, with flushes and 1 s between moves | Chosen. [The protocol](../docs/protocol.md#moves-and-slow-requests) has the rule. |
+
+Splits and copies already end with the home's report, so only swaps needed a request. The map's `target` is that request, so the format is unchanged.
+
+**Wrong guesses.**
+
+- *The home knows every write that a move harms.* A new copy refuses frames that are older than it. With a copy every few milliseconds, the write of a host with a round trip
+  of 200 ms never reached the home. Only time helps a request in transit, hence the minimum interval.
+- *Only writes starve.* A flush did too, once a pool write took longer than an epoch. So did a FUA write across slices, whose repetition ends with a flush.
+
+**Costs.** A swap takes two map versions instead of one, unless the slice's last change was a copy or its home is draining. The home waits for its oldest write
+instead of all earlier ones, because an overloaded home has the longest queue and needs its moves most. The wait's timeout of 5 s keeps a stuck write from blocking the balancer.
+A request that takes longer can therefore still starve, which `RequestedSwap.LetsAWriteCompleteWhoseConfirmationTakes7Seconds` shows.
+
+**Result.** The same write completed in 0.5 to 1.1 s, six times of six, on four cores of a busy machine.
+
+## Requests without a ticket
+
+Admission refuses parts and forwarded requests without a ticket. In the simulator, with a class of 1.125 MiB, a forwarded write of 480 KiB did not fit within 2.7 s
+beside 40 hosts that wrote 64 KiB each. A part of that size did complete in three variants of the test, probably because a write's steps leave gaps in the class.
+
+A ticket would need the other shard to keep the payload. Instead, younger requests may use only the first half of the class until the oldest refused one returns.
+Closing the class to them would let requests that wait for an offline node block all others. So a forwarded write of more than half the class, 18 MiB, has no guarantee.

@@ -445,6 +445,31 @@ TEST(Shutdown, DestagesIfTheDatabaseStopsBeforeTheLastReplicaIsConfirmed) {
                make_two_pool_options());
 }
 
+// Expected to fail: the replica that left first becomes in sync without the unconfirmed one, so
+// only the cache images would keep the data.
+TEST(Shutdown, DestageToAnUnconfirmedReplicaCountsIfThatStartsLast) {
+  const auto script = [](bool is_confirmed, Scenario& scenario) {
+    SimulatedNode& last_node = scenario.get_replica(0);
+    last_node.set_proposals_held(!is_confirmed);
+    shut_down_nodes(scenario, {&scenario.get_replica(1)});
+    scenario.write(0);
+    scenario.run_for(kFailureTimeout);
+    scenario.get_network().set_isolated(MemoryDatabase::kHost, true);
+    shut_down_nodes(scenario, list_nodes(scenario));
+    scenario.get_network().heal();
+    for (SimulatedNode& node : scenario.get_nodes()) {
+      node.cut_power();
+      if (&node != &last_node) node.start();
+    }
+    scenario.wait_for_eviction(last_node);
+    scenario.run_for(10 * kFailureTimeout);
+    scenario.end_faults();
+    Scenario::require(scenario.get_map()->newest_losses == LossVersions(), "no loss");
+  };
+  run_scenario({}, std::bind_front(script, true), make_two_pool_options());
+  expect_known_failure("expected no loss", std::bind_front(script, false), make_two_pool_options());
+}
+
 TEST(Shutdown, EndsWithAnUnconfirmedReplicaAfterTheMirrorHasExited) {
   const auto script = [](Scenario& scenario) {
     scenario.write(0);

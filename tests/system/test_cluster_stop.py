@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import re
 import shutil
 import subprocess
 import time
@@ -54,20 +55,20 @@ def test_two_machines_start_without_the_one_that_was_shut_down_last(cluster):
 
 
 def test_status_names_the_step_that_ends_the_wait_for_an_absent_pool_node(cluster):
-    def wait_for_risk(prefix):
+    def wait_for_risk(pattern):
         return wait_until(lambda: [risk for risk in cluster.get_status()["risks"]
-                                   if risk.startswith(prefix)], prefix)[0]
+                                   if re.match(pattern, risk)], pattern)[0]
 
-    data = create_filled_volume(cluster, "disk")
-    cluster.run_command("cluster", "stop")
-    cluster.run_command("cluster", "resume")
+    data = create_filled_volume(cluster, "disk", policy="write-through")
     controller_names = cluster.get_node_names("controller")
     cluster.kill_nodes(*controller_names, *cluster.get_node_names("pool"))
     for name in controller_names:
         os.unlink(cluster.get_node(name).cache_path)
     for name in (*controller_names, "pool-1"):
         cluster.start_node(name)
-    assert "gives up the data" in wait_for_risk("Requests wait for the only copies: pool-2, pool-3")
+    # The nodes are in the order in which they first joined.
+    assert "gives up the data" in wait_for_risk(
+        "Requests wait for the only copies: (pool-2, pool-3|pool-3, pool-2)")
     cluster.start_node("pool-2")
     risk = wait_for_risk("Requests wait for pool nodes that are down: pool-3.")
     assert "'symblock pool remove NODE --accept-data-loss'" in risk and "undetected" in risk

@@ -43,6 +43,7 @@ TEST(ExtentListing, MessagesPerTrimDoNotGrowWithTheBacklog) {
     const auto message_count = std::make_shared<size_t>();
     const auto script = [&](Scenario& scenario) {
       std::vector<Volume> volumes;
+      volumes.reserve(volume_count);
       for (size_t index = 0; index < volume_count; ++index) {
         volumes.push_back(scenario.create_volume(fmt::format("trimmed-{}", index),
                                                  kLongBlockCount * kBlockSize,

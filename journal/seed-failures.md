@@ -56,4 +56,41 @@ otherwise may end before it. They are grouped by their messages, and only the la
 | 1 | Prefilled pool | 3000305067: a FUA overwrite of one block gets `ENOSPC` during a takeover. |
 | 1 | Single faults | 1000303911: a healthy controller is drained 0.7 s after the end of a pool node's pause. |
 
-The causes of the last three rows were not found, and no fix was tried. `random_test.cpp` runs 20207921, 3000305067 and 1000303911 as expected failures.
+The causes of the last three rows were not found then. 20207921, 3000305067 and 1000303911 ran as expected failures until 0.4.0's protocol changed what they do.
+They are now ordinary tests. A script reproduces an `ENOSPC` during a takeover (see below), and `FullFileSystem.TrimAcrossSlicesSucceeds` is expected to fail. The drain has no test.
+
+## 22,400 seeds of 0.4.0
+
+These cover hold and confirm, pipelined parts, the new flush, bounded admission and the pool's overwrite limit. 11 failed, none in the history check and none by a crash.
+
+| Commit | Ordinary | Single faults | Shutdowns | Prefilled pool | Failed |
+|---|---|---|---|---|---|
+| af99894b | 6,000 from 40000000 | 1,000 from 1000500000 | 1,000 from 2000500000 | 1,000 from 3000500000 | 7 |
+| a387d813 with the three fixes below | 600 from 41000000 | 800 from 1001000000 | | | 0 |
+| 7d0da341 | 2,000 from 42000000 | | | | 1 |
+| 2fd0b91f | 4,000 from 43000000 | 600 from 1001100000 | 600 from 2001100000 | 600 from 3001100000 | 3 |
+| 5175c0fd | 3,000 from 44000000 | 400 from 1001200000 | 400 from 2001200000 | 400 from 3001200000 | 0 |
+
+The ranges have other shares than above, so the totals are not comparable. In the prefilled range, 4 of 2,000 did not regain redundancy, against 39 of 25,000.
+
+| Seeds | Example | Cause | State |
+|---|---|---|---|
+| 4 | 3000500622 | A syncing pool replica does not finish. They were classified by their final maps. | Known |
+| 3 | 1000500112 | A deadlock: a small part waits for a lock, and its memory keeps out a large part of that lock's holder. It needs a part larger than half of its class, and so the simulator's reduced limits. | New, fixed |
+| 2 | 40002692 | Writes and trims across slices wait for more than 30 s, with more than 25 map versions per second. Other requests complete. Both ran before 5175c0fd delayed repeated moves. | Known |
+| 1 | 42001597 | A shutdown without etcd stores the dirty data on a last replica that is not confirmed yet, and the nodes warn. The other replica starts first, and becomes in sync without it. The seed passes with its cache images kept. 0.3.0 has the same rule. | New, open |
+| 1 | 43000725 | A shard still has admitted memory at the end. It had granted a reservation to a host that was gone without closing its connection, and it closes such a connection only while other requests wait. So the check is probably too strict. | New, open |
+
+`Shutdown.DestageToAnUnconfirmedReplicaCountsIfThatStartsLast` is expected to fail, and passes once the replica is confirmed.
+
+### What the seeds did not find
+
+- **A read past the payload.** A resumed intent loads no data for lost parts. If its last part was lost and had a new home, the pipeline copied that part from beyond the buffer.
+  The receiver refused it, so only a sanitizer or a crash would have shown it. `send_part` now asserts the bound. Test: `ResumedWrite.SendsNoDataOfALostLastPart`.
+- **`ENOSPC` during a takeover.** A home counted dirty blocks as allocated, but not logged ones. After a takeover, an acknowledged write can be only an inherited record, so its overwrite counted as an allocation.
+  That matches 3000305067, which was not traced. Test: `Pool.OverwriteOfAnInheritedRecordSucceedsInAFullPool`.
+
+One guess was wrong: that an unlock of a failed speculation could arrive on an old connection after the part was staged again. A shard's new connection replaces its old one.
+
+Two searches for torn writes found none. One ran 1,200 seeds with mostly short overlapping writes, constant splits and merges, and frequent losses of both caches.
+The other, `PipelinedWrite.IsAtomicThroughSliceChangesAndLosses`, ran 900 seeds at 7d0da341, and seeds 1 to 300 at 5175c0fd. It fails 14 of 150 without `confirm_locks_before_applying`, but none without `orphan_confirms_locks`.

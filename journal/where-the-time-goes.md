@@ -50,7 +50,7 @@ Milliseconds after SIGKILL of the log's home. Of seven survivors, the sixth stan
 | Activation: its changed homes serve | 46, 30 | 50, 31 | 54, 31 | It had the map last, or within 2 ms of that. Up to 265 homes were active 2 ms later. |
 | Re-mirroring | 283, 141 | 366, 241 | 402, 315 | Not more data: the last copied 44 and 45 MiB, and earlier ones up to 87. The cause was not measured. |
 
-Every home serves after 31 to 54 ms, but the longest request ends only at about the end of re-mirroring. Until then, slices without a mirror
+Every home serves after 31 to 54 ms, but a request still waited 215 to 351 ms. Until re-mirroring ends, slices without a mirror
 write through, and the same shards copy them and work off the backlog. The shares of the shards' time in that interval were not profiled.
 
 ## Against 0.3.0

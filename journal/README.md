@@ -294,6 +294,7 @@
 - [The hosts' cost per operation](host-cost.md)
 - [CPU time of an idle cluster](idle-cpu.md)
 - [CPU per request, and batching on mirror links](request-cpu.md)
+- [Where the time goes](where-the-time-goes.md)
 - [Deep queues and saturation against 0.1.0](saturation-regressions.md)
 - [Measuring scale, and the bottlenecks that remain](scale-measurements.md)
 - [What limits the rate at 1 ms](small-request-capacity.md)

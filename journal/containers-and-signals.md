@@ -17,8 +17,9 @@ marks the cache as final, and the log relay before it copies the last lines.
 ## Limits of the machine instead of the process
 
 The memory check read `/proc/meminfo`, so a cache above `memory.max` was killed during its allocation. It now also reads each
-ancestor cgroup, and counts the page cache as free. Thread counts follow `cpu.max`. A cache file without a header has no data, so a
-start truncates it, whatever its size. The tests mount prepared files over `/sys/fs/cgroup`; a real limit was not tested.
+ancestor cgroup, and counts the page cache as free. Thread counts follow `cpu.max`. A start replaces a cache file that was left without a header.
+The first version truncated any file that started with zeros, and an independent test lost an ext4 image to a mistyped `cache_path`. The file must now be in
+shared memory, and have the cache's size or only zeros. The tests mount prepared files over `/sys/fs/cgroup`; a real limit was not tested.
 
 ## Identity from the wall clock
 

@@ -98,10 +98,12 @@ TEST_F(CacheMappingTest, RefusesAnotherSizeAndKeepsTheFile) {
   EXPECT_EQ(std::filesystem::file_size(path), kSize);
 }
 
-TEST_F(CacheMappingTest, ReplacesAFileThatWasNeverFormatted) {
-  CacheMapping::open(path, 2 * kSize).value()->get_memory()[kBlockSize] = std::byte{7};
-  EXPECT_EQ(CacheMapping::open(path, kSize).value()->get_memory()[kBlockSize], std::byte{0});
+TEST_F(CacheMappingTest, ReplacesAnUnformattedFileUnlessItHasDataAndAnotherSize) {
+  ASSERT_TRUE(CacheMapping::open(path, 2 * kSize));
+  CacheMapping::open(path, kSize).value()->get_memory()[kBlockSize] = std::byte{7};
+  EXPECT_FALSE(CacheMapping::open(path, 2 * kSize));
   EXPECT_EQ(std::filesystem::file_size(path), kSize);
+  EXPECT_EQ(CacheMapping::open(path, kSize).value()->get_memory()[kBlockSize], std::byte{0});
 }
 
 TEST_F(CacheMappingTest, DoesNotAdviseDeletingAFileThatIsNoCache) {

@@ -1,5 +1,6 @@
 #include "cache/cache_check.hpp"
 
+#include <algorithm>
 #include <cerrno>
 
 #include "cache/cell_table.hpp"
@@ -70,7 +71,8 @@ void add_free_entry_tags(MutableByteSpan region) {
   }
 }
 
-Result<void> check_cache_region(MutableByteSpan region) {
+Result<MapVersion> check_cache_region(MutableByteSpan region) {
+  MapVersion newest_version = 0;
   const std::span<const StoredSlot> slots = locate_slots(region);
   DamageCounts counts;
   for (size_t index = 0; index < slots.size(); ++index) {
@@ -83,6 +85,9 @@ Result<void> check_cache_region(MutableByteSpan region) {
       return make_corruption_error(
           fmt::format("slot {} has the state {}", index, static_cast<int>(state)));
     }
+    if (state == SlotState::kDirty || state == SlotState::kPending) {
+      newest_version = std::max(newest_version, get_map_version(slot.identity.version));
+    }
     const MutableByteSpan block = locate_block(region, index);
     if (state == SlotState::kPending && is_control_block(slot.identity.address.block_index)) {
       ByteVector copy(block.begin(), block.end());
@@ -92,9 +97,9 @@ Result<void> check_cache_region(MutableByteSpan region) {
       }
     }
     if (state != SlotState::kCells) continue;
-    if (auto checked = check_cells(block); !checked) return checked;
+    if (auto checked = check_cells(block); !checked) return tl::unexpected(checked.error());
   }
-  return {};
+  return newest_version;
 }
 
 }  // namespace symblock

@@ -2,6 +2,7 @@
 
 #include "base/bytes.hpp"
 #include "base/result.hpp"
+#include "base/types.hpp"
 
 namespace symblock {
 
@@ -11,7 +12,8 @@ void add_entry_tags(MutableByteSpan region);
 void add_free_entry_tags(MutableByteSpan region);
 
 // Fails, without modifying it, if a shard's region holds what no killed process leaves behind,
-// other than one flipped bit per entry. Recovery requires a region that passes.
-Result<void> check_cache_region(MutableByteSpan region);
+// other than one flipped bit per entry. Recovery requires a region that passes. Returns the newest
+// map version in which one of its unstored blocks was written.
+Result<MapVersion> check_cache_region(MutableByteSpan region);
 
 }  // namespace symblock

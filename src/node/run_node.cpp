@@ -65,21 +65,26 @@ Result<void> remove_unneeded_storage_id(const ControllerConfig& controller,
   return remove_cache_image(controller.data_directory, storage_id_path);
 }
 
-Result<void> check_cache_regions(const ControllerConfig& controller, const NodeRuntime& runtime,
-                                 MutableByteSpan memory) {
+// Returns the newest map version in which a dirty block was written.
+Result<MapVersion> check_cache_regions(const ControllerConfig& controller,
+                                       const NodeRuntime& runtime, MutableByteSpan memory) {
+  std::vector<MapVersion> versions(controller.shard_count);
   const auto check_region = [&](UringReactor& /*reactor*/, uint32_t index) -> Result<void> {
     const auto checked =
         check_cache_region(get_shard_region(memory, controller.shard_count, index));
-    if (checked) return {};
+    if (checked) return checked.map([&](MapVersion version) { versions[index] = version; });
     return make_error(checked.error().code, "cannot use shard {} of cache_path {}: {}", index,
                       controller.cache_path.string(), checked.error().message);
   };
-  return run_on_threads(runtime.get_shard_threads(), check_region);
+  return run_on_threads(runtime.get_shard_threads(), check_region).map([&] {
+    return std::ranges::max(versions);
+  });
 }
 
-Result<void> run_controller_shards(const ClusterConfig& config, const ControllerConfig& controller,
-                                   const std::filesystem::path& storage_id_path,
-                                   NodeRuntime& runtime, CacheMapping& cache, uint64_t cache_id) {
+Result<void> run_controller_shards(
+    const ClusterConfig& config, const ControllerConfig& controller,
+    const std::filesystem::path& storage_id_path, NodeRuntime& runtime, CacheMapping& cache,
+    uint64_t cache_id, const std::function<bool(const ClusterMap&)>& is_cache_in_history) {
   const MutableByteSpan memory = cache.get_memory();
   const ControllerOptions options{
       .max_dirty_age = config.max_dirty_age,
@@ -121,8 +126,7 @@ Result<void> run_controller_shards(const ClusterConfig& config, const Controller
        .exited_start_version = cache.get_exited_start_version(),
        .update_cache_header = std::bind_front(&CacheMapping::update_header, &cache),
        .record_admission = std::bind_front(&CacheHistory::record_admission, &cache.get_history()),
-       .is_admission_in_history =
-           std::bind_front(&CacheHistory::is_admission_in_history, &cache.get_history()),
+       .is_admission_in_history = is_cache_in_history,
        .exit_map_version = cache.get_exit_map_version(),
        .marks_final_state = true});
 }
@@ -165,14 +169,20 @@ Result<void> serve_controller(const ClusterConfig& config, const ControllerConfi
   }
   if (auto recorded = record_cache_owner(controller, memory); !recorded) return recorded;
 
-  if (auto checked = check_cache_regions(controller, runtime, memory); !checked) return checked;
+  const Result<MapVersion> written_version = check_cache_regions(controller, runtime, memory);
+  if (!written_version) return tl::unexpected(written_version.error());
+  // An older map may call the slices of the dirty blocks clean, and they would be dropped.
+  const auto is_cache_in_history = [&](const ClusterMap& map) {
+    return map.version >= *written_version && (*cache)->get_history().is_admission_in_history(map);
+  };
 
-  const Result<void> served = run_controller_shards(config, controller, storage_id_path, runtime,
-                                                    **cache, identity->cache_id);
+  const Result<void> served =
+      run_controller_shards(config, controller, storage_id_path, runtime, **cache,
+                            identity->cache_id, is_cache_in_history);
   const MapPointer map = runtime.get_map_store().get_map();
   const bool needs_image =
       may_need_cache(map.get(), controller.name, runtime.get_identity(0).incarnation) ||
-      !(*cache)->get_history().is_admission_in_history(*map);
+      !is_cache_in_history(*map);
   // Peers see the exit before the save, which may take minutes.
   created_runtime->reset();
   (*cache)->record_exit(map == nullptr ? nullptr : map->find_node(controller.name),

@@ -14,7 +14,9 @@ import pytest
 from harness import wait_until
 from harness.etcd import post_etcd_request, wait_for_etcd_member
 from volume_data import (LONG_DESTAGE_AGE, MIB, assert_contents, create_filled_volume, open_disk,
-                         overwrite_volume)
+                         overwrite_volume, set_dirty_mark)
+
+SAVED_MAP_VERSION_OFFSET = 28
 
 
 def post_request(cluster, member_name, method, request):
@@ -241,12 +243,58 @@ def test_a_returning_node_does_not_fork_a_rolled_back_etcd(cluster, tmp_path, ha
     assert_contents(cluster, "later", data)
 
 
+def wait_for_saved_map(cluster, name):
+    """Waits until the node's snapshot has the current version. Only a proposer saves it at once."""
+    def read_saved_version():
+        contents = (cluster.directory / name / "map").read_bytes()
+        return struct.unpack_from("<I", contents, SAVED_MAP_VERSION_OFFSET)[0]
+
+    version = cluster.get_status()["map_version"]
+    wait_until(lambda: read_saved_version() >= version, f"{name} to save version {version}")
+
+
+def test_a_controller_refuses_a_map_that_is_older_than_its_dirty_blocks(start_cluster, tmp_path):
+    cluster = start_cluster(controllers=2, destage_age=LONG_DESTAGE_AGE)
+    cluster.create_volume("disk", "16M")
+    wait_for_saved_map(cluster, "pool-1")
+    old_map = (cluster.directory / "pool-1" / "map").read_bytes()
+    set_dirty_mark(cluster, "disk")
+    data = overwrite_volume(cluster, "disk")
+    wait_for_saved_map(cluster, "pool-1")
+    cluster.kill_nodes(*cluster.get_node_names())
+    newest_path = shutil.copy(cluster.directory / "pool-1" / "map", tmp_path)
+
+    def reseed_from(map_contents):
+        for path in cluster.directory.glob("*/map*"):
+            path.unlink()
+        for name in cluster.get_node_names("pool"):
+            (cluster.directory / name / "map").write_bytes(map_contents)
+        cluster.erase_storage("etcd-1")
+        cluster.start_node("etcd-1")
+        cluster.run_command("etcd", "reseed", "--dir", cluster.directory, "--ignore-unreachable",
+                            "--accept-data-loss")
+
+    reseed_from(old_map)
+    for node in cluster.get_nodes("controller"):
+        log_path = Path(node.log_path)
+        log_path.unlink()
+        cluster.start_node(node.name)
+        wait_until(lambda: re.search("older than the cache|is admitted", log_path.read_text()),
+                   "a decision")
+        assert "is admitted" not in log_path.read_text()
+    cluster.kill_nodes(*cluster.get_node_names())
+    reseed_from(Path(newest_path).read_bytes())
+    cluster.start()
+    assert_contents(cluster, "disk", data)
+
+
 def test_controllers_with_only_their_caches_do_not_fork_an_empty_etcd(start_cluster):
     cluster = start_cluster(controllers=2, destage_age=LONG_DESTAGE_AGE)
     create_filled_volume(cluster, "disk")
     cluster.stop()
     cluster.start()
     data = overwrite_volume(cluster, "disk")
+    wait_for_saved_map(cluster, "pool-1")
     cluster.kill_nodes(*cluster.get_node_names())
     cluster.erase_storage("etcd-1")
     cluster.start_node("etcd-1")
@@ -269,6 +317,7 @@ def test_a_controller_with_only_its_cache_does_not_join_another_history(start_cl
     cluster = start_cluster(destage_age=LONG_DESTAGE_AGE)
     data = create_filled_volume(cluster, "disk")
     old_version = cluster.get_status()["map_version"]
+    wait_for_saved_map(cluster, "pool-1")
     cluster.kill_nodes(*cluster.get_node_names())
     for name in ("etcd-1", "controller-1"):
         cluster.erase_storage(name)

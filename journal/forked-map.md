@@ -32,8 +32,9 @@ A node with no storage at all still starts a history, since nothing tells that f
 admission version, its controller joined too. Version 1 is the same for every proposer, so the first change after it sets a random `history_id`, which each
 admission stores in the cache. Refusing every cache that the map does not list would need no ID, but would also refuse a removed controller that joins again.
 
-The first test then read old data once in a full run. It erases the controllers' saved maps, and the pool nodes save theirs later, so the reseeded map probably
-predated the writes although it followed the admissions. A start now also compares the map with the versions of the dirty blocks, which it scans anyway. If every copy of
+The first test then read old data once in a full run. It erases the controllers' saved maps, and the pool nodes save theirs later, so the reseeded map
+predated the writes although it followed the admissions. Comparing the map's version with those of the dirty blocks was not enough: the pool nodes' admissions raised it past them.
+So the cache also has the proposer of its newest map version, and with dirty blocks it requires the map to descend from that version. If every copy of
 those map versions is gone, the controller waits until the operator deletes its cache.
 
 Test: `test_a_controller_refuses_a_map_that_is_older_than_its_dirty_blocks`, `test_controllers_with_only_their_caches_do_not_fork_an_empty_etcd`, and `test_a_controller_with_only_its_cache_does_not_join_another_history`.

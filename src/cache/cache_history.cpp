@@ -21,6 +21,7 @@ struct CacheHistory::Fields {
   uint64_t exit_counter;  // Equals `counter` once the process that advanced it last has exited.
   MapVersion exit_map_version;
   uint64_t history_id;  // Of the map that last admitted the cache, or 0.
+  Proposer newest_proposer;
 };
 
 CacheHistory::CacheHistory(MutableByteSpan memory, uint64_t found_change_time)
@@ -49,6 +50,15 @@ SequenceNumber CacheHistory::update_sequence_number(MapVersion start_version) {
 void CacheHistory::record_admission(const ClusterMap& map) {
   fields_->history_id = map.settings.history_id;
 }
+
+void CacheHistory::record_newest_proposer(const Proposer& proposer) {
+  // After a kill between the stores, the pair is still true: that proposer's version is higher.
+  fields_->newest_proposer.id = proposer.id;
+  order_stores();
+  fields_->newest_proposer.version = proposer.version;
+}
+
+Proposer CacheHistory::get_newest_proposer() const { return fields_->newest_proposer; }
 
 bool CacheHistory::is_admission_in_history(const ClusterMap& map) const {
   return fields_->start_version <= map.version &&

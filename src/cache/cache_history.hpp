@@ -24,6 +24,9 @@ class CacheHistory {
   SequenceNumber update_sequence_number(MapVersion start_version);
   // States that `map` has admitted this process.
   void record_admission(const ClusterMap& map);
+  // Of the newest map version that a controller has used with this cache. 0 if unknown.
+  void record_newest_proposer(const Proposer& proposer);
+  [[nodiscard]] Proposer get_newest_proposer() const;
   // False if `map` is older than the cache's last admission, or of another history.
   [[nodiscard]] bool is_admission_in_history(const ClusterMap& map) const;
   // States that this process changes the cache no more, unless another program has just changed it.

@@ -148,7 +148,6 @@ Result<void> Admission::update_state() {
       spdlog::info("{} is admitted as node {} at map version {}", entry->name, entry->id,
                    map->version);
       if (!was_admitted_) log_rollback_evidence(*entry);
-      context_.storage.record_admission(*map);
       if (entry->failure_domain != context_.node.failure_domain) {
         spdlog::warn("{} stays in failure domain {:?} until it is drained and restarted",
                      entry->name, entry->failure_domain);
@@ -156,6 +155,7 @@ Result<void> Admission::update_state() {
       admission_time_ = context_.get_running_time();
       eviction_time_.reset();
     }
+    context_.storage.record_admission(*map);
     was_admitted_ = true;
     return {};
   }

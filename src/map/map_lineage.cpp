@@ -21,16 +21,21 @@ void record_proposer(MapEditor& editor, uint64_t incarnation) {
   if (map.proposers->size() > kMaxProposerCount) editor.erase_proposer(get_oldest_proposer(map).id);
 }
 
+Proposer get_newest_proposer(const ClusterMap& map) {
+  if (map.proposers->size() == 0) return {};
+  return std::ranges::max(std::views::values(*map.proposers), {}, &Proposer::version);
+}
+
+bool may_descend_from(const ClusterMap& map, const Proposer& proposer) {
+  const Proposer* listed = map.proposers->find_value(proposer.id);
+  return (listed != nullptr && listed->version >= proposer.version) ||
+         (map.proposers->size() >= kMaxProposerCount &&
+          proposer.version < get_oldest_proposer(map).version);
+}
+
 Result<void> check_descent(const ClusterMap& older, const ClusterMap& newer) {
-  const MapVersion first_listed_version =
-      newer.proposers->size() < kMaxProposerCount ? 0 : get_oldest_proposer(newer).version;
   for (const auto& [id, proposer] : *older.proposers) {
-    const Proposer* listed = newer.proposers->find_value(id);
-    if (proposer.version < first_listed_version ||
-        (listed != nullptr && listed->version >= proposer.version) ||
-        !is_rule_enabled("map.history_check")) {
-      continue;
-    }
+    if (may_descend_from(newer, proposer) || !is_rule_enabled("map.history_check")) continue;
     record_probe("map.fork_detected");
     return make_error(EPROTO,
                       "the map history has forked: version {} does not descend from version {}",

@@ -13,6 +13,11 @@ inline constexpr size_t kMaxProposerCount = 1024;
 // Names the process with `incarnation` as the proposer of the edited version.
 void record_proposer(MapEditor& editor, uint64_t incarnation);
 
+// Returns zeros if the map lists none.
+Proposer get_newest_proposer(const ClusterMap& map);
+// False if `map` does not descend from the version that `proposer` has made.
+bool may_descend_from(const ClusterMap& map, const Proposer& proposer);
+
 // Fails with EPROTO if `newer` does not descend from `older`. Passes without evidence if
 // kMaxProposerCount processes have proposed since `older`, or if an earlier release made `older`.
 Result<void> check_descent(const ClusterMap& older, const ClusterMap& newer);

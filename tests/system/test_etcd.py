@@ -253,7 +253,9 @@ def wait_for_saved_map(cluster, name):
     wait_until(lambda: read_saved_version() >= version, f"{name} to save version {version}")
 
 
-def test_a_controller_refuses_a_map_that_is_older_than_its_dirty_blocks(start_cluster, tmp_path):
+@pytest.mark.parametrize("pool_start_count", [0, 10])
+def test_a_controller_refuses_a_map_that_is_older_than_its_dirty_blocks(start_cluster, tmp_path,
+                                                                        pool_start_count):
     cluster = start_cluster(controllers=2, destage_age=LONG_DESTAGE_AGE)
     cluster.create_volume("disk", "16M")
     wait_for_saved_map(cluster, "pool-1")
@@ -275,6 +277,12 @@ def test_a_controller_refuses_a_map_that_is_older_than_its_dirty_blocks(start_cl
                             "--accept-data-loss")
 
     reseed_from(old_map)
+    for _ in range(pool_start_count):  # Each admission advances the fork by a version or more.
+        cluster.kill_nodes("pool-1")
+        log_path = Path(cluster.get_node("pool-1").log_path)
+        log_path.unlink()
+        cluster.start_node("pool-1")
+        wait_until(lambda: "is admitted" in log_path.read_text(), "the admission of pool-1")
     for node in cluster.get_nodes("controller"):
         log_path = Path(node.log_path)
         log_path.unlink()
@@ -283,9 +291,10 @@ def test_a_controller_refuses_a_map_that_is_older_than_its_dirty_blocks(start_cl
                    "a decision")
         assert "is admitted" not in log_path.read_text()
     cluster.kill_nodes(*cluster.get_node_names())
-    reseed_from(Path(newest_path).read_bytes())
-    cluster.start()
-    assert_contents(cluster, "disk", data)
+    if pool_start_count == 0:
+        reseed_from(Path(newest_path).read_bytes())
+        cluster.start()
+        assert_contents(cluster, "disk", data)
 
 
 def test_controllers_with_only_their_caches_do_not_fork_an_empty_etcd(start_cluster):

@@ -22,7 +22,7 @@ void record_proposer(MapEditor& editor, uint64_t incarnation) {
 }
 
 Proposer get_newest_proposer(const ClusterMap& map) {
-  if (map.proposers->size() == 0) return {};
+  if (map.proposers->empty()) return {};
   return std::ranges::max(std::views::values(*map.proposers), {}, &Proposer::version);
 }
 

@@ -21,6 +21,9 @@ inline constexpr uint32_t kRecordNeedsPool = 1U << 1;
 inline constexpr uint32_t kRecordNeedsMark = 1U << 2;
 // It deletes auxiliary blocks that were written after the slice's replicas became unwritable.
 inline constexpr uint32_t kRecordDeletesUnstored = 1U << 3;
+// In a slice copy: a newer write has replaced or trimmed the committed block, and a snapshot needs
+// it.
+inline constexpr uint32_t kRecordIsPreserved = 1U << 7;
 
 // Sets or deletes `block_count` consecutive blocks that share `first_block / kBlocksPerExtent`.
 // Unless it deletes, one checksum per block follows, and then the blocks.

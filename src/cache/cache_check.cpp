@@ -81,11 +81,11 @@ Result<MapVersion> check_cache_region(MutableByteSpan region) {
       return make_corruption_error(fmt::format("slot {} does not match its check value", index));
     }
     const SlotState state = slot.tag.get_kind();
-    if (state > SlotState::kCells) {
+    if (state > SlotState::kPreserved) {
       return make_corruption_error(
           fmt::format("slot {} has the state {}", index, static_cast<int>(state)));
     }
-    if (state == SlotState::kDirty || state == SlotState::kPending) {
+    if (is_dirty_state(state) || state == SlotState::kPending) {
       newest_version = std::max(newest_version, get_map_version(slot.identity.version));
     }
     const MutableByteSpan block = locate_block(region, index);

@@ -52,7 +52,7 @@ class CacheRecovery {
 
   void recover_slots() {
     for (Slot& slot : cache_.arena.get_slots()) {
-      if (slot.state != SlotState::kDirty && slot.state != SlotState::kPending) continue;
+      if (!slot.is_dirty() && slot.state != SlotState::kPending) continue;
       CachedSlice* slice = find_slice(slot.address.volume_id, slot.address.block_index);
       if (slice == nullptr) {
         cache_.arena.release(slot);
@@ -117,7 +117,8 @@ class CacheRecovery {
     LogRecord& record = cache_.records.acquire();
     for (Slot* slot : slots) record.slots.push_back(*slot);
     slice.link_record(record, header, handle);
-    // Only a commit takes slots from a record that still has its cell.
+    // Only a commit takes slots from a record that still has its cell. It has first preserved the
+    // blocks that snapshots need.
     if (slots.size() < header.get_data_block_count()) slice.commit_record(record, false);
   }
 

@@ -14,9 +14,7 @@ namespace {
 // A mirror does not read the blocks that it appends (journal/direct-transfers.md).
 constexpr uint32_t kMinNonTemporalBlockCount = 4;
 
-RoutingKey get_key(const Slot& slot) {
-  return get_routing_key(slot.address.volume_id, slot.address.block_index);
-}
+RoutingKey get_key(const Slot& slot) { return slot.get_key(); }
 
 RoutingKey get_key(const LogRecord& record) {
   return get_routing_key(record.header.volume_id, record.header.first_block);
@@ -30,11 +28,12 @@ void move_from_key(List& source, List& target, RoutingKey key) {
 }
 
 std::byte* encode_block(std::byte* output, const BlockAddress& address, WriteVersion version,
-                        uint32_t checksum, ByteSpan block) {
+                        uint32_t checksum, ByteSpan block, uint32_t flags = 0) {
   output = store_value(output, RecordHeader{.version = version,
                                             .volume_id = address.volume_id,
                                             .first_block = address.block_index,
-                                            .block_count = 1});
+                                            .block_count = 1,
+                                            .flags = flags});
   return store_bytes(store_value(output, checksum), block);
 }
 
@@ -117,10 +116,36 @@ void CachedSlice::prefetch_replaced_slot() const {
 }
 
 void CachedSlice::commit_record(LogRecord& record, bool is_in_pool) {
+  if (const SnapshotCuts cuts = cache_.get_cuts(record.header.volume_id); !cuts.empty()) {
+    preserve_replaced_blocks(record.header, cuts);
+  }
   if (record.header.is_deletion()) delete_blocks(record.header);
   record.slots.clear_and_dispose([&](Slot* slot) { publish_slot(*slot, is_in_pool); });
   cache_.completions.add(record.header);
   release_record(record);
+}
+
+// This precedes every other store of the commit, so a recovery can complete that without a map.
+void CachedSlice::preserve_replaced_blocks(const RecordHeader& header, SnapshotCuts cuts) {
+  if (is_auxiliary_block(header.first_block) ||
+      !is_rule_enabled(header.is_deletion() ? "preserve_at_trim" : "preserve_dirty_block")) {
+    return;
+  }
+  for (uint32_t index = 0; index < header.block_count; ++index) {
+    Slot* slot = cache_.arena.find({header.volume_id, header.first_block + index});
+    if (slot == nullptr || slot->state != SlotState::kDirty ||
+        !is_retained(slot->version, header.version, cuts)) {
+      continue;
+    }
+    record_probe("cache.block_preserved");
+    cache_.arena.verify_header(*slot);
+    cache_.arena.store_slot(*slot, SlotState::kPreserved);
+  }
+}
+
+void CachedSlice::release_dirty_slot(Slot& slot) {
+  dirty_index_.remove_block(slot.address);
+  cache_.arena.release(slot);
 }
 
 void CachedSlice::publish_slot(Slot& slot, bool is_clean) {
@@ -186,9 +211,7 @@ std::optional<WriteVersion> CachedSlice::find_version(const BlockAddress& addres
 }
 
 Slot* CachedSlice::find_slot(const BlockAddress& address, WriteVersion version) {
-  if (Slot* slot = cache_.arena.find(address); slot != nullptr && slot->version == version) {
-    return slot;
-  }
+  if (Slot* slot = cache_.arena.find_version(address, version)) return slot;
   for (LogRecord& record : log_) {
     if (record.header.version != version) continue;
     for (Slot& slot : record.slots) {
@@ -238,7 +261,8 @@ void CachedSlice::add_committed(const RecordView& record) {
     Slot& slot = cache_.arena.allocate();
     store_bytes(cache_.arena.get_data(slot).data(), record.get_block(index));
     const BlockAddress address{header.volume_id, header.first_block + index};
-    add_committed_slot(slot, {address, header.version, record.get_checksum(index)});
+    add_committed_slot(slot, {address, header.version, record.get_checksum(index), 0,
+                              (header.flags & kRecordIsPreserved) != 0});
   }
   cache_.completions.add(header);
 }
@@ -246,11 +270,24 @@ void CachedSlice::add_committed(const RecordView& record) {
 // The same version is replaced, because keep_listed_blocks may have kept it damaged.
 void CachedSlice::add_committed_slot(Slot& slot, const ListedBlock& block) {
   release_dropped_slots();
-  if (find_version(block.address) > block.version) return cache_.arena.release(slot);
+  const bool is_preserved = block.is_preserved != 0 &&
+                            !is_auxiliary_block(block.address.block_index) &&
+                            is_rule_enabled("copy_preserved_state");
+  if (!is_preserved && find_version(block.address) > block.version) {
+    return cache_.arena.release(slot);
+  }
+  Slot* previous = cache_.arena.find_version(block.address, block.version);
   slot.address = block.address;
   slot.version = block.version;
   slot.checksum = block.checksum;
-  publish_slot(slot, false);
+  if (is_preserved) {
+    cache_.arena.publish_preserved(slot);
+    dirty_index_.add_block(slot.address);
+    insert_dirty_slot(slot);
+  } else {
+    publish_slot(slot, false);
+  }
+  if (previous != nullptr && previous->is_dirty()) release_dirty_slot(*previous);
 }
 
 std::vector<ListedBlock> CachedSlice::list_blocks() const {
@@ -261,7 +298,8 @@ std::vector<ListedBlock> CachedSlice::list_blocks() const {
   }
   for (const Slot& slot : dirty_) {
     const auto slot_index = static_cast<uint32_t>(&slot - cache_.arena.get_slots().data());
-    blocks.push_back({slot.address, slot.version, slot.checksum, slot_index});
+    blocks.push_back({slot.address, slot.version, slot.checksum, slot_index,
+                      slot.state == SlotState::kPreserved});
   }
   return blocks;
 }
@@ -272,25 +310,48 @@ void CachedSlice::keep_listed_blocks(std::span<const ListedBlock> blocks) {
   cache_.arena.drop_slots(get_first_key(), get_last_key(), dirty_, get_dirty_count());
   dirty_index_.clear();
   auto unlisted_cells = std::exchange(control_cells_, {});
+  std::vector<std::pair<Slot*, SlotState>> changed_states;
   for (const ListedBlock& block : blocks) {
     if (const auto cell = unlisted_cells.find(block.address);
         cell != unlisted_cells.end() && cell->second.value.version == block.version) {
       control_cells_.insert(unlisted_cells.extract(cell));
     }
-    Slot* slot = find_dirty_slot(block.address);
-    if (slot == nullptr ||
-        (slot->version != block.version && is_rule_enabled("resync.compare_versions"))) {
-      continue;
+    if (Slot* slot = reclaim_listed_slot(block);
+        slot != nullptr && slot->state != block.get_state()) {
+      changed_states.emplace_back(slot, block.get_state());
     }
-    const size_t previous_count = get_dirty_count();
-    dirty_index_.add_block(block.address);
-    if (get_dirty_count() == previous_count) continue;  // `blocks` has the address twice.
-    cache_.arena.reclaim_slot(*slot);
-    dirty_.push_back(*slot);
   }
   if (!is_rule_enabled("resync.drop_control_blocks")) control_cells_.merge(unlisted_cells);
   for (const auto& [address, entry] : unlisted_cells) cache_.cells.release(entry.handle);
   release_dropped_slots();
+  if (!is_rule_enabled("resync.adopt_listed_state")) return;
+  // At no time may a block have two slots that are not preserved.
+  std::ranges::stable_partition(
+      changed_states, [](const auto& change) { return change.second == SlotState::kPreserved; });
+  for (const auto& [slot, state] : changed_states) {
+    if (state == SlotState::kPreserved || cache_.arena.find(slot->address) == nullptr) {
+      cache_.arena.store_slot(*slot, state);
+    }
+  }
+}
+
+Slot* CachedSlice::reclaim_listed_slot(const ListedBlock& block) {
+  Slot* slot = is_rule_enabled("resync.compare_versions")
+                   ? cache_.arena.find_version(block.address, block.version)
+                   : cache_.arena.find(block.address);
+  if (slot == nullptr || !slot->is_dirty() || !is_in_range(block.address)) return nullptr;
+  // A malformed list may have one version twice.
+  if (!dirty_index_.add_block(block.address)) {
+    for (auto kept = dirty_.rbegin(); kept != dirty_.rend() && kept->version >= slot->version;
+         ++kept) {
+      if (&*kept != slot && kept->version == slot->version) continue;
+      dirty_index_.remove_block(block.address);
+      return nullptr;
+    }
+  }
+  cache_.arena.reclaim_slot(*slot);
+  dirty_.push_back(*slot);
+  return slot;
 }
 
 void CachedSlice::add_clean(const BlockAddress& address, ByteSpan block, uint32_t checksum) {
@@ -302,6 +363,7 @@ void CachedSlice::add_clean(const BlockAddress& address, ByteSpan block, uint32_
 }
 
 void CachedSlice::mark_clean(Slot& slot) {
+  if (slot.state == SlotState::kPreserved) return release_dirty_slot(slot);
   cache_.arena.mark_clean(slot);
   slot.list_hook.unlink();
   dirty_index_.remove_block(slot.address);
@@ -414,7 +476,8 @@ std::byte* encode_record(std::byte* output, const SlotArena& arena, const LogRec
 }
 
 std::byte* encode_slot(std::byte* output, const SlotArena& arena, const Slot& slot) {
-  return encode_block(output, slot.address, slot.version, slot.checksum, arena.get_data(slot));
+  return encode_block(output, slot.address, slot.version, slot.checksum, arena.get_data(slot),
+                      slot.state == SlotState::kPreserved ? kRecordIsPreserved : 0);
 }
 
 std::byte* encode_control_cell(std::byte* output, const ControlCell& cell) {

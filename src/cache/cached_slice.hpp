@@ -43,7 +43,7 @@ class CachedSlice {
   [[nodiscard]] WriteVersion get_commit_version() const {
     return log_.empty() ? last_version_ : log_.front().header.version - 1;
   }
-  // Every block whose newest version is at most this is clean, except for control blocks.
+  // No version up to this one is dirty or preserved, except for control blocks.
   [[nodiscard]] WriteVersion get_clean_version() const {
     const WriteVersion commit_version = get_commit_version();
     return dirty_.empty() ? commit_version : std::min(commit_version, dirty_.front().version - 1);
@@ -55,14 +55,14 @@ class CachedSlice {
   }
   [[nodiscard]] const DirtyBlockIndex& get_dirty_index() const { return dirty_index_; }
   [[nodiscard]] RecordList& get_log() { return log_; }
-  // Oldest version first.
+  // Oldest version first, with the preserved ones.
   [[nodiscard]] const SlotList& get_dirty_slots() const { return dirty_; }
   [[nodiscard]] SlotList& get_dirty_slots() { return dirty_; }
   // Control blocks stay cached until they are deleted, and do not count as dirty.
   [[nodiscard]] std::vector<ControlCell> list_control_cells() const;
   // Returns the committed version of a block of this slice, if it is cached.
   [[nodiscard]] std::optional<WriteVersion> find_version(const BlockAddress& address) const;
-  // Returns the committed or logged slot that has this version of a block, or null.
+  // Returns the committed, preserved or logged slot that has this version of a block, or null.
   [[nodiscard]] Slot* find_slot(const BlockAddress& address, WriteVersion version);
   // When the slice's next destage by age is due. A mirror has it too, so it outlasts a move.
   [[nodiscard]] Timestamp get_destage_deadline() const { return destage_deadline_; }
@@ -98,7 +98,8 @@ class CachedSlice {
       }
     }
   }
-  // Commits the oldest record of its blocks. They are clean if the pool has them.
+  // Commits the oldest record of its blocks. They are clean if the pool has them. Preserves the
+  // dirty versions that it replaces and that ShardCache::volume_cuts retain.
   void commit_record(LogRecord& record, bool is_in_pool);
   // Applies a deletion. Auxiliary blocks that have been written since then stay.
   void delete_blocks(const RecordHeader& header);
@@ -158,7 +159,11 @@ class CachedSlice {
   void prefetch_record() const;
   void prefetch_record_parts() const;
   void prefetch_replaced_slot() const;
+  void preserve_replaced_blocks(const RecordHeader& header, SnapshotCuts cuts);
   void publish_slot(Slot& slot, bool is_clean);
+  void release_dirty_slot(Slot& slot);
+  // Takes back the dropped slot of `block`. Returns null if there is none.
+  Slot* reclaim_listed_slot(const ListedBlock& block);
   void insert_dirty_slot(Slot& slot);
   // Returns null for an address outside the range.
   [[nodiscard]] Slot* find_dirty_slot(const BlockAddress& address) const;

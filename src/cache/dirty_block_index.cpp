@@ -58,15 +58,18 @@ bool DirtyBlockIndex::is_only_group_of_volume(GroupMap::const_iterator group) co
          (group == groups_.begin() || std::prev(group)->first.volume_id != volume_id);
 }
 
-void DirtyBlockIndex::add_block(const BlockAddress& address) {
+bool DirtyBlockIndex::add_block(const BlockAddress& address) {
   const auto [group, is_new] = groups_.try_emplace(get_group_address(address));
-  if ((group->second & get_block_mask(address)) == 0) {
-    ++block_count_;
-    if (!is_auxiliary_block(address.block_index)) ++data_block_count_;
+  ++block_count_;
+  if (!is_auxiliary_block(address.block_index)) ++data_block_count_;
+  if ((group->second & get_block_mask(address)) != 0) {
+    extra_versions_.insert(address);
+    return false;
   }
   group->second |= get_block_mask(address);
   if (is_new && is_only_group_of_volume(group))
     volume_index_.emplace(address.volume_id, first_key_);
+  return true;
 }
 
 void DirtyBlockIndex::remove_block(const BlockAddress& address) {
@@ -74,6 +77,7 @@ void DirtyBlockIndex::remove_block(const BlockAddress& address) {
   SYMBLOCK_CHECK(group != groups_.end() && (group->second & get_block_mask(address)) != 0);
   --block_count_;
   if (!is_auxiliary_block(address.block_index)) --data_block_count_;
+  if (!extra_versions_.empty() && extra_versions_.extract(address)) return;
   group->second &= ~get_block_mask(address);
   if (group->second != 0) return;
   if (is_only_group_of_volume(group)) volume_index_.erase({address.volume_id, first_key_});
@@ -83,14 +87,17 @@ void DirtyBlockIndex::remove_block(const BlockAddress& address) {
 void DirtyBlockIndex::move_blocks(RoutingKey first_key, DirtyBlockIndex& target) {
   for (const BlockAddress& address : list_blocks(groups_.begin(), groups_.end())) {
     if (get_routing_key(address.volume_id, address.block_index) < first_key) continue;
-    remove_block(address);
-    target.add_block(address);
+    for (size_t count = extra_versions_.count(address) + 1; count > 0; --count) {
+      remove_block(address);
+      target.add_block(address);
+    }
   }
 }
 
 void DirtyBlockIndex::clear() {
   for (const VolumeId volume_id : list_volumes()) volume_index_.erase({volume_id, first_key_});
   groups_.clear();
+  extra_versions_.clear();
   block_count_ = data_block_count_ = 0;
 }
 

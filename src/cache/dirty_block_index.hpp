@@ -17,6 +17,7 @@ namespace symblock {
 using DirtyVolumeIndex = absl::btree_set<std::pair<VolumeId, RoutingKey>>;
 
 // The addresses of one copy's dirty blocks. It maintains the copy's entries in the shard's index.
+// Each dirty version of a block is added, removed and counted separately, and listed once.
 class DirtyBlockIndex {
  public:
   DirtyBlockIndex(DirtyVolumeIndex& volume_index, RoutingKey first_key)
@@ -32,7 +33,8 @@ class DirtyBlockIndex {
   [[nodiscard]] std::optional<uint64_t> find_extent(VolumeId volume_id,
                                                     uint64_t first_extent) const;
 
-  void add_block(const BlockAddress& address);
+  // Returns false if the block has another dirty version.
+  bool add_block(const BlockAddress& address);
   void remove_block(const BlockAddress& address);
   // Moves the blocks whose routing key is at least `first_key` to `target`.
   void move_blocks(RoutingKey first_key, DirtyBlockIndex& target);
@@ -45,6 +47,7 @@ class DirtyBlockIndex {
   [[nodiscard]] bool is_only_group_of_volume(GroupMap::const_iterator group) const;
 
   GroupMap groups_;
+  absl::btree_multiset<BlockAddress> extra_versions_;  // One per version after a block's first.
   size_t block_count_ = 0;
   size_t data_block_count_ = 0;  // Without auxiliary blocks.
   DirtyVolumeIndex& volume_index_;

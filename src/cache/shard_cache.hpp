@@ -5,9 +5,11 @@
 
 #include <cstdint>
 #include <utility>
+#include <vector>
 
 #include "base/object_pool.hpp"
 #include "base/prefetch_entry.hpp"
+#include "block/snapshot_cut.hpp"
 #include "cache/cell_table.hpp"
 #include "cache/dirty_block_index.hpp"
 #include "cache/slot_arena.hpp"
@@ -73,6 +75,12 @@ struct ShardCache {
            logged_requests.contains({session_id, request_id});
   }
 
+  [[nodiscard]] SnapshotCuts get_cuts(VolumeId volume_id) const {
+    if (volume_cuts.empty()) return {};
+    const auto entry = volume_cuts.find(volume_id);
+    return entry == volume_cuts.end() ? SnapshotCuts() : entry->second;
+  }
+
   // Starts loading what is_duplicate and a commit of the request read into the CPU's cache.
   void prefetch_request(SessionId session_id, uint64_t request_id) const {
     completions.prefetch_request(session_id, request_id);
@@ -109,6 +117,8 @@ struct ShardCache {
   tsl::robin_map<RequestKey, uint32_t, RequestKeyHash> logged_requests;
   ObjectPool<LogRecord> records;
   DirtyVolumeIndex dirty_volumes;
+  // A flat copy of the map's table, which commits need. It lacks the volumes without snapshots.
+  tsl::robin_map<VolumeId, std::vector<SnapshotCut>, IntegerHash> volume_cuts;
 };
 
 }  // namespace symblock

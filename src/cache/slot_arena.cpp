@@ -25,7 +25,7 @@ bool read_dirty_block(MutableByteSpan region, const ListedBlock& block, std::byt
               region.last((slots.size() - block.slot_index) * kBlockSize).first(kBlockSize));
   std::atomic_thread_fence(std::memory_order_acquire);
   const StoredSlot& stored = slots[block.slot_index];
-  const bool is_dirty = stored.tag.get_kind() == SlotState::kDirty;
+  const bool is_dirty = is_dirty_state(stored.tag.get_kind());
   std::atomic_thread_fence(std::memory_order_acquire);
   return is_dirty && stored.identity.address == block.address &&
          stored.identity.version == block.version;
@@ -35,7 +35,7 @@ SlotArena::SlotArena(MutableByteSpan region)
     : stored_slots_(locate_slots(region)),
       data_(region.last(stored_slots_.size() * kBlockSize).data()),
       buckets_(std::bit_ceil(stored_slots_.size())) {
-  SYMBLOCK_CHECK(stored_slots_.size() <= SlotLink::kEnd);
+  SYMBLOCK_CHECK(stored_slots_.size() <= INT32_MAX);
   for (size_t index = 0; index < buckets_.size(); ++index) {
     buckets_[index] = make_link(index, SlotLink::kEnd);
   }
@@ -54,7 +54,12 @@ SlotArena::SlotArena(MutableByteSpan region)
     slot.set_state(stored.tag.get_kind());
     if (slot.state == SlotState::kPending || slot.state == SlotState::kCells) continue;
     // A crash inside publish leaves two versions, or a block from the pool as dirty with version 0.
-    if (slot.state == SlotState::kDirty && slot.version != 0) {
+    if (slot.is_dirty() && slot.version != 0 &&
+        find_version(slot.address, slot.version) == nullptr) {
+      if (slot.state == SlotState::kPreserved) {
+        publish_preserved(slot);
+        continue;
+      }
       const Slot* other = find(slot.address);
       if (other == nullptr || other->version < slot.version) {
         publish(slot, SlotState::kDirty);
@@ -65,6 +70,16 @@ SlotArena::SlotArena(MutableByteSpan region)
     stored.tag.clear();
     free_slots_.push_back(&slot);
   }
+}
+
+boost::container::small_vector<Slot*, 4> SlotArena::list_dirty_versions(
+    const BlockAddress& address) {
+  boost::container::small_vector<Slot*, 4> slots;
+  find_link(address, [&](Slot& slot) {
+    if (slot.is_dirty()) slots.push_back(&slot);
+    return false;
+  });
+  return slots;
 }
 
 Slot& SlotArena::allocate() {
@@ -186,11 +201,20 @@ SlotState SlotArena::publish(Slot& slot, SlotState state) {
     slot.record_use();
     release(*previous);
   }
+  link_slot(link, slot);
+  if (state == SlotState::kClean) mark_clean(slot);
+  return previous_state;
+}
+
+void SlotArena::publish_preserved(Slot& slot) {
+  store_slot(slot, SlotState::kPreserved);
+  link_slot(find_link(slot.address, [](const Slot&) { return false; }), slot);
+}
+
+void SlotArena::link_slot(SlotLink& link, Slot& slot) {
   slot.next_in_bucket =
       std::exchange(link, make_link(get_bucket_index(slot.address), &slot - slots_.data()));
   volume_counts_.add_block(slot.address.volume_id);
-  if (state == SlotState::kClean) mark_clean(slot);
-  return previous_state;
 }
 
 void SlotArena::mark_clean(Slot& slot) {
@@ -202,8 +226,8 @@ void SlotArena::mark_clean(Slot& slot) {
 
 void SlotArena::release(Slot& slot) {
   if (slot.state == SlotState::kClean) --clean_count_;
-  if (slot.state == SlotState::kClean || slot.state == SlotState::kDirty) {
-    SlotLink& link = find_link(slot.address);
+  if (slot.state == SlotState::kClean || slot.is_dirty()) {
+    SlotLink& link = find_link(slot.address, [&](const Slot& other) { return &other == &slot; });
     const bool is_process_memory_intact = link.slot_index == &slot - slots_.data();
     SYMBLOCK_CHECK(is_process_memory_intact);
     link = slot.next_in_bucket;
@@ -223,7 +247,7 @@ void SlotArena::drop_slots(RoutingKey first_key, RoutingKey last_key, SlotList& 
 }
 
 void SlotArena::release_dropped_slot(Slot& slot) {
-  if (slot.state == SlotState::kDirty) --dropped_dirty_count_;
+  if (slot.is_dirty()) --dropped_dirty_count_;
   release(slot);
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <boost/container/small_vector.hpp>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -23,7 +24,20 @@ enum class SlotState : uint8_t {
   kDirty = 2,
   kClean = 3,  // Evictable, and stored as kFree.
   kCells = 4,  // The data is a page of the cell table.
+  // Dirty, and replaced or trimmed by a write that a snapshot of it lacks. No read uses it.
+  kPreserved = 5,
 };
+
+constexpr bool is_dirty_state(SlotState state) {
+  return state == SlotState::kDirty || state == SlotState::kPreserved;
+}
+
+// The clean blocks of a snapshot have its cut_version in the high bits of their volume ID.
+inline constexpr unsigned kVolumeIdBits = 34;
+
+constexpr VolumeId make_cached_volume_id(VolumeId volume_id, MapVersion cut_version) {
+  return volume_id | VolumeId{cut_version} << kVolumeIdBits;
+}
 
 // Stored format. The tag is written last.
 struct StoredSlot {
@@ -68,6 +82,10 @@ struct alignas(64) Slot {
     state = next_state;
     inverted_state = ~static_cast<uint8_t>(next_state);
   }
+  [[nodiscard]] bool is_dirty() const { return is_dirty_state(state); }
+  [[nodiscard]] RoutingKey get_key() const {
+    return get_routing_key(address.volume_id % (VolumeId{1} << kVolumeIdBits), address.block_index);
+  }
   [[nodiscard]] bool is_state_intact() const {
     return (static_cast<uint8_t>(state) ^ inverted_state) == UINT8_MAX;
   }
@@ -88,16 +106,23 @@ struct ListedBlock {
   BlockAddress address;
   WriteVersion version = 0;
   uint32_t checksum = 0;
-  uint32_t slot_index = 0;
+  uint32_t slot_index : 31 = 0;
+  uint32_t is_preserved : 1 = 0;
+
+  [[nodiscard]] SlotState get_state() const {
+    return is_preserved != 0 ? SlotState::kPreserved : SlotState::kDirty;
+  }
 };
+static_assert(sizeof(ListedBlock) == 32);
 
 // Copies a block to `output` while another thread may change `region`. Returns false unless the
-// slot still has that version as dirty. The caller verifies the checksum.
+// slot still has that version, in a dirty state. The caller verifies the checksum.
 bool read_dirty_block(MutableByteSpan region, const ListedBlock& block, std::byte* output);
 
 class SlotArena {
  public:
-  // Keeps the dirty, pending and cell slots of `region`, and indexes the newest dirty ones.
+  // Keeps the dirty, preserved, pending and cell slots of `region`. Of two dirty versions of a
+  // block, it keeps the higher.
   explicit SlotArena(MutableByteSpan region);
 
   [[nodiscard]] std::span<Slot> get_slots() { return slots_; }
@@ -111,10 +136,14 @@ class SlotArena {
   }
 
   // Returns the committed version of a block, or null. Aborts if the index is damaged.
-  Slot* find(const BlockAddress& address) {
-    const uint32_t slot_index = find_link(address).slot_index;
-    return slot_index == SlotLink::kEnd ? nullptr : &slots_[slot_index];
+  Slot* find(const BlockAddress& address) { return get_linked_slot(find_link(address)); }
+  // As find, for one version, which may be a preserved one.
+  Slot* find_version(const BlockAddress& address, WriteVersion version) {
+    return get_linked_slot(
+        find_link(address, [version](const Slot& slot) { return slot.version == version; }));
   }
+  // Returns the block's dirty and preserved slots, in no particular order.
+  boost::container::small_vector<Slot*, 4> list_dirty_versions(const BlockAddress& address);
 
   // The two steps of find's memory accesses, the second of which waits for the first.
   void prefetch_bucket(const BlockAddress& address) const {
@@ -152,6 +181,8 @@ class SlotArena {
   // Makes an allocated or pending slot the committed version of its block, as kDirty or kClean.
   // Frees the previous version, and returns the state that it had, or kFree.
   SlotState publish(Slot& slot, SlotState state);
+  // Indexes an allocated slot as kPreserved.
+  void publish_preserved(Slot& slot);
   void mark_clean(Slot& slot);
   void release(Slot& slot);
 
@@ -208,8 +239,15 @@ class SlotArena {
     }
     return {static_cast<uint32_t>(slot_index), static_cast<uint32_t>(sum >> 32)};
   }
-  // Returns the link to the indexed slot of `address`, or the one that ends its chain.
+  Slot* get_linked_slot(const SlotLink& link) {
+    return link.slot_index == SlotLink::kEnd ? nullptr : &slots_[link.slot_index];
+  }
+  // Returns the link to the committed version of `address`, or the one that ends its chain.
   SlotLink& find_link(const BlockAddress& address) {
+    return find_link(address, [](const Slot& slot) { return slot.state != SlotState::kPreserved; });
+  }
+  // Likewise for the first slot of `address` that satisfies `is_match`.
+  SlotLink& find_link(const BlockAddress& address, const std::predicate<Slot&> auto& is_match) {
     const size_t bucket_index = get_bucket_index(address);
     for (SlotLink* link = &buckets_[bucket_index];;) {
       Slot* slot = link->slot_index < slots_.size() ? &slots_[link->slot_index] : nullptr;
@@ -217,7 +255,7 @@ class SlotArena {
           link->check == make_link(bucket_index, link->slot_index).check &&
           (slot == nullptr || slot->is_state_intact());
       SYMBLOCK_CHECK(is_process_memory_intact);
-      if (slot == nullptr || slot->address == address) return *link;
+      if (slot == nullptr || (slot->address == address && is_match(*slot))) return *link;
       link = &slot->next_in_bucket;
     }
   }
@@ -226,6 +264,7 @@ class SlotArena {
     return stored_slots_[static_cast<size_t>(&slot - slots_.data())];
   }
 
+  void link_slot(SlotLink& link, Slot& slot);
   void release_overlapping_ranges(RoutingKey first_key, RoutingKey last_key);
   void release_dropped_slots(size_t count);
   void release_dropped_slot(Slot& slot);

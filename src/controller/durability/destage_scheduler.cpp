@@ -91,8 +91,9 @@ void DestageScheduler::drop_deleted_blocks() {
       continue;
     }
     for (const BlockAddress& address : copy->cache->get_dirty_index().list_data_blocks(volume_id)) {
-      Slot* slot = context_.cache.arena.find(address);
-      if (slot != nullptr && slot->state == SlotState::kDirty) copy->cache->mark_clean(*slot);
+      for (Slot* slot : context_.cache.arena.list_dirty_versions(address)) {
+        copy->cache->mark_clean(*slot);
+      }
       ++work;
     }
     if (home != nullptr) home->schedule_full_run();

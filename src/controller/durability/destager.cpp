@@ -20,6 +20,14 @@ Duration get_pass_period(const ControllerOptions& options) {
   return options.max_dirty_age - 2 * (options.max_dirty_age / kOverdueDivisor);
 }
 
+// Whether the slot's volume is deleted, or every snapshot for which it was preserved.
+bool is_obsolete(const ShardContext& shard, const Slot& slot) {
+  const VolumeId volume_id = slot.address.volume_id;
+  return shard.router.find_volume(volume_id) == nullptr ||
+         (slot.state == SlotState::kPreserved &&
+          !is_in_any_snapshot(slot.version, shard.cache.get_cuts(volume_id)));
+}
+
 }  // namespace
 
 Destager::Destager(HomeContext& home, ReplicatedLog& log, DurableWriter& writer,
@@ -128,20 +136,31 @@ std::vector<const Slot*> Destager::take_slots(DestagePass& pass, size_t max_bloc
   std::vector<const Slot*> slots;
   std::vector<BlockAddress> damaged_blocks;
   for (; !pass.blocks.empty() && slots.size() < max_block_count; pass.blocks.pop_back()) {
-    Slot* slot = home_.shard.cache.arena.find(pass.blocks.back());
-    if (slot == nullptr || slot->state != SlotState::kDirty) continue;
-    if (home_.shard.router.find_volume(slot->address.volume_id) == nullptr) {
-      home_.cache.mark_clean(*slot);
-    } else if (repairer_.verify_slot(*slot)) {
-      slots.push_back(slot);
-    } else {
-      damaged_blocks.push_back(slot->address);
+    const auto versions = home_.shard.cache.arena.list_dirty_versions(pass.blocks.back());
+    // Only a batch of one block, with at most 257 versions, exceeds `max_block_count`.
+    if (!slots.empty() && slots.size() + versions.size() > max_block_count) break;
+    bool is_damaged = false;
+    for (Slot* slot : versions) {
+      if (is_obsolete(home_.shard, *slot)) {
+        home_.cache.mark_clean(*slot);
+      } else if (!repairer_.verify_slot(*slot)) {
+        is_damaged = true;
+      } else if (slot->state == SlotState::kDirty || !pass.handle_progress ||
+                 is_rule_enabled("flush_preserved_blocks")) {
+        slots.push_back(slot);
+      }
+    }
+    if (is_damaged) {
+      damaged_blocks.push_back(pass.blocks.back());
       pass.retry_time = home_.shard.reactor.get_time() + kTickInterval;
     }
   }
   pass.blocks.insert(pass.blocks.begin(), damaged_blocks.begin(), damaged_blocks.end());
   // Neighboring blocks become neighbors in the pool's log.
-  std::ranges::sort(slots, {}, &Slot::address);
+  std::ranges::sort(slots, {},
+                    [](const Slot* slot) { return std::pair(slot->address, slot->version); });
+  // A pass may list a block once for each of its versions.
+  slots.erase(std::ranges::unique(slots).begin(), slots.end());
   return slots;
 }
 
@@ -197,12 +216,14 @@ size_t Destager::send_batch(const PassPointer& pass, WorkClass work_class, size_
 
 void Destager::mark_blocks_clean(const BlockVersions& blocks) {
   for (const auto& [address, version] : blocks) {
-    Slot* slot = home_.shard.cache.arena.find(address);
-    if (slot == nullptr || slot->state != SlotState::kDirty) continue;
-    if (slot->version == version || !is_rule_enabled("clean_only_destaged_version")) {
-      home_.cache.mark_clean(*slot);
-    } else {
+    SlotArena& arena = home_.shard.cache.arena;
+    Slot* slot = is_rule_enabled("clean_only_destaged_version")
+                     ? arena.find_version(address, version)
+                     : arena.find(address);
+    if (slot == nullptr) {
       record_probe("controller.rewritten_during_destage");
+    } else if (slot->is_dirty()) {
+      home_.cache.mark_clean(*slot);
     }
   }
   home_.shard.has_new_space = true;

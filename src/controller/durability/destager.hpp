@@ -11,7 +11,7 @@
 
 namespace symblock {
 
-// Blocks to destage. Each is sent in the version that it has by then, unless it is clean.
+// Blocks to destage. Each is sent in the dirty and preserved versions that it has by then.
 struct DestagePass {
   std::vector<BlockAddress> blocks;  // Unsent. The last goes first.
   size_t in_flight_count = 0;        // Of batches.

@@ -23,9 +23,9 @@ void resolve_log(CachedSlice& cache) {
 }
 
 bool has_intact_block(SlotArena& arena, const ListedBlock& block) {
-  const Slot* slot = arena.find(block.address);
-  if (slot == nullptr || !is_rule_enabled("resync.compare_versions")) return slot != nullptr;
-  return slot->version == block.version && slot->checksum == block.checksum &&
+  if (!is_rule_enabled("resync.compare_versions")) return arena.find(block.address) != nullptr;
+  const Slot* slot = arena.find_version(block.address, block.version);
+  return slot != nullptr && slot->checksum == block.checksum &&
          (compute_checksum(arena.get_data(*slot)) == block.checksum ||
           !is_rule_enabled("resync.verify_kept_blocks"));
 }

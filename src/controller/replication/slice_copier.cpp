@@ -91,9 +91,9 @@ bool SliceCopier::send_copy_chunk(uint32_t block_count) {
   for (; !blocks_.empty() && sent_count < block_count; blocks_.pop_back()) {
     const ListedBlock& block = blocks_.back();
     Slot* slot = &home_.shard.cache.arena.get_slots()[block.slot_index];
-    // A block with a newer version has reached the copy as a record.
-    if (slot->state != SlotState::kDirty || slot->address != block.address ||
-        slot->version != block.version) {
+    // A newer version has reached the copy as a record. A preserved one is needed beside it.
+    if (!slot->is_dirty() || slot->address != block.address || slot->version != block.version ||
+        (slot->state == SlotState::kPreserved && !is_rule_enabled("resend_preserved_blocks"))) {
       continue;
     }
     if (!repairer_.verify_slot(*slot)) break;

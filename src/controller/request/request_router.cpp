@@ -335,6 +335,12 @@ void RequestRouter::handle_map(const ClusterMap* previous) {
              entry.writers};
   };
   map.volumes->for_each_change(find_table(previous, &ClusterMap::volumes), update_volume);
+  map.volume_cuts->for_each_change(
+      find_table(previous, &ClusterMap::volume_cuts),
+      [&volume_cuts = context_.cache.volume_cuts](VolumeId id, const auto* cuts) {
+        volume_cuts.erase(id);
+        if (cuts != nullptr) volume_cuts.emplace(id, *cuts);
+      });
   if (previous == nullptr || previous->nodes != map.nodes) {
     context_.intent_budget.handle_map(map);
     max_forwarded_bytes_ =

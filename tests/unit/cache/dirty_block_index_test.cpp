@@ -17,7 +17,9 @@ TEST(DirtyBlockIndexTest, ListsAVolumeUntilItsLastBlockIsRemoved) {
   const std::vector<BlockAddress> blocks{{2, 0}, {2, 63}, {2, 64}, {2, 1000}};
   const BlockAddress auxiliary_block{2, make_auxiliary_block(0, kFirstPayloadIndex)};
   for (const BlockAddress& address : blocks) index.add_block(address);
-  index.add_block(blocks[0]);
+  EXPECT_FALSE(index.add_block(blocks[0]));
+  EXPECT_EQ(index.get_block_count(), 5);
+  index.remove_block(blocks[0]);
   index.add_block(auxiliary_block);
   index.add_block({3, 0});
   EXPECT_EQ(index.get_block_count(), 6);

@@ -27,7 +27,7 @@ inline constexpr size_t kMaxOpenVolumePageSize = 8192;
 
 // An NBD connection to a volume, or a library's handle of it.
 struct OpenVolume {
-  VolumeId volume_id = 0;
+  VolumeId volume_id = 0;  // From make_snapshot_volume_id for a snapshot.
   MapVersion open_version = 0;
 };
 
@@ -118,6 +118,16 @@ enum class AdminOperation : uint8_t {
   // ids (one volume), and name for the audit log. AdminReply::first_id is a map version that no
   // other pinned name of the volume has.
   kPinVolume = 82,
+
+  // In all of these, names are VOLUME@NAME, and the change applies to all or none.
+  // creation_time. Returns once the snapshots, which have one instant, are at least cached.
+  // AdminReply::first_id is their Snapshot::first_id.
+  kCreateSnapshots = 96,
+  // The others also take optional ids: the snapshot ID that each name must still have.
+  kFlushSnapshots = 97,   // Returns once they are durable, and so can be read.
+  kDeleteSnapshots = 98,  // detaches_clients.
+  kHoldSnapshots = 99,
+  kReleaseSnapshots = 100,
 };
 
 struct AdminRequest {
@@ -141,6 +151,9 @@ struct AdminRequest {
   MapVersion seal_version = 0;
   bool returns_at_commit = false;
   bool detaches_clients = false;  // The option --detach.
+  // A grant also covers the volumes' snapshots, or a deletion of volumes also deletes them.
+  bool includes_snapshots = false;
+  uint64_t creation_time = 0;  // As in Snapshot.
 };
 
 // The body of kAdminRequest. Retries repeat it unchanged, and the map's receipts ensure that it
@@ -180,6 +193,10 @@ struct NodeMetrics {
   int64_t pause_timeout_nanoseconds = 0;     // See ControlContext::pause_timeout.
   std::vector<RevokedWrite> revoked_writes;  // Only for MetricsRequest::needs_revoked_writes.
   std::optional<bool> has_ecc_memory;        // Unset if the machine cannot tell.
+  // As stored_map_version, for the fields of ShardMetrics with these names.
+  MapVersion cut_map_version = 0;
+  MapVersion destaged_map_version = 0;
+  MapVersion flushed_map_version = 0;
 };
 
 // The body of kAdminReply.

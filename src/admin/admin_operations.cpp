@@ -47,6 +47,11 @@ AdminOperationTraits get_operation_traits(AdminOperation operation) {
     case kUpdateAttachments:   return {"", kAnyHost, kUnfenced, kUnchecked};
     case kDetachClients:       return {"volume detach", kAdministrator, kUnfenced, kUnchecked};
     case kPinVolume:           return {"volume attach", kAnyHost, kUnfenced, kUnchecked};
+    case kCreateSnapshots:     return {"snapshot create", kAnyHost, kUnfenced, kUnchecked};
+    case kFlushSnapshots:      return {"", kAnyHost, kUnfenced, kUnchecked};
+    case kDeleteSnapshots:     return {"snapshot delete", kAdministrator, kUnfenced, kUnchecked};
+    case kHoldSnapshots:       return {"snapshot hold", kAdministrator, kUnfenced, kUnchecked};
+    case kReleaseSnapshots:    return {"snapshot release", kAdministrator, kUnfenced, kUnchecked};
   }
   // clang-format on
   // NOLINTEND(bugprone-branch-clone)

@@ -42,6 +42,13 @@ constexpr bool is_retained(WriteVersion version, WriteVersion next_version, Snap
   return oldest != cuts.end() && !is_in_snapshot(next_version, *oldest);
 }
 
+// Names a snapshot in tables that are keyed by volume. With a `cut_version` of 0 it is `volume_id`.
+inline constexpr unsigned kVolumeIdBits = 34;
+constexpr VolumeId make_snapshot_volume_id(VolumeId volume_id, MapVersion cut_version) {
+  return volume_id | VolumeId{cut_version} << kVolumeIdBits;
+}
+constexpr VolumeId get_base_volume_id(VolumeId id) { return id % (VolumeId{1} << kVolumeIdBits); }
+
 // Returns null if no cut has `cut_version`.
 constexpr const SnapshotCut* find_cut(SnapshotCuts cuts, MapVersion cut_version) {
   const auto cut = std::ranges::lower_bound(cuts, cut_version, {}, &SnapshotCut::cut_version);

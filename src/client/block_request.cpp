@@ -17,6 +17,10 @@ Result<void> validate_request(const BlockRequest& request, const MapStore& store
     return make_error(EINVAL, "a flush has offset {} and length {} instead of 0", request.offset,
                       request.length);
   }
+  const bool is_snapshot = request.volume.cut_version != 0;
+  if (is_snapshot && (request.type == RequestType::kWrite || request.type == RequestType::kTrim)) {
+    return make_error(EROFS, "a snapshot is read-only");
+  }
   if (request.offset % kSectorSize != 0) {
     return make_error(EINVAL, "offset {} is not a multiple of {}", request.offset, kSectorSize);
   }
@@ -34,6 +38,10 @@ Result<void> validate_request(const BlockRequest& request, const MapStore& store
     return make_error(EINVAL, "buffer is null");
   }
   if (is_within(request, request.volume.size)) return {};
+  if (is_snapshot) {
+    return make_error(ERANGE, "offset {} plus length {} exceeds the snapshot's size {}",
+                      request.offset, request.length, request.volume.size);
+  }
 
   const MapPointer map = store.get_map();
   const Volume* volume = map->find_volume(request.volume.id);
@@ -50,7 +58,7 @@ const char* describe_completion_error(int error) {
     case 0:
       return "success";
     case ENODEV:
-      return "the volume was deleted";
+      return "the volume or the snapshot was deleted";
     case ESHUTDOWN:
       return "the session was closed";
     case EACCES:

@@ -21,6 +21,8 @@ struct VolumeHandle {
   // The open_version of an earlier NBD connection that may be the same user's.
   MapVersion earlier_open_version = UINT32_MAX;
   uint64_t handle_id = 0;  // Distinguishes the handles with one open_version.
+  // If not 0, the handle is of the volume's snapshot with this cut, which must be durable.
+  MapVersion cut_version = 0;
 };
 
 enum class RequestType : uint8_t {
@@ -46,7 +48,7 @@ class CompletionHandler {
   virtual ~CompletionHandler() = default;
   // Runs from the event loop. It may submit requests, but must not destroy the client. `error` is 0
   // or one of these:
-  //   ENODEV     The volume was deleted.
+  //   ENODEV     The volume or the snapshot was deleted.
   //   ESHUTDOWN  The session was closed. A write may or may not have been applied.
   //   EACCES     The host has no grant that allows it. If one was revoked, as for ESHUTDOWN.
   //   ENOSPC     The pool is full.
@@ -87,8 +89,8 @@ struct BlockRequest {
   } progress;
 };
 
-// Fails with EINVAL for a bad alignment or length, ERANGE past the end of the volume, or ENODEV.
-// Thread-safe.
+// Fails with EINVAL for a bad alignment or length, ERANGE past the end of the volume, EROFS for a
+// write or a trim of a snapshot, or ENODEV. Thread-safe.
 Result<void> validate_request(const BlockRequest& request, const MapStore& store);
 
 // Returns a static, null-terminated description of an error of handle_completion.

@@ -205,7 +205,8 @@ void Router::send_operation(Link& link, Flow& flow, bool has_reservation) {
                    .flags = flags,
                    .logical_time = operation.logical_time,
                    .open_version = operation.request->volume.open_version,
-                   .outstanding_cost = flow.outstanding_cost};
+                   .outstanding_cost = flow.outstanding_cost,
+                   .cut_version = operation.request->volume.cut_version};
   add_evidence(operation, header);
   Channel& channel = link.get_or_connect(messenger_);
   if (needs_reservation) return channel.send(MessageType::kIoRequest, header);

@@ -12,6 +12,7 @@
 #include "map/move_transitions.hpp"
 #include "map/node_transitions.hpp"
 #include "map/shutdown_transitions.hpp"
+#include "map/snapshot_transitions.hpp"
 #include "map/volume_seals.hpp"
 
 namespace symblock {
@@ -180,7 +181,8 @@ Result<void> execute_operation(MapEditor& editor, const AdminEnvelope& envelope,
     case AdminOperation::kRenameVolume:
       return rename_volume(editor, request.name, request.new_name);
     case AdminOperation::kDeleteVolumes:
-      return delete_volumes(editor, request.names);
+      return check_snapshots_deletable(editor.get_map(), request.names, request.includes_snapshots)
+          .and_then([&] { return delete_volumes(editor, request.names); });
     case AdminOperation::kSealVolumes:
       first_id = editor.get_map().version;
       return seal_volumes(editor, request.names, request.detaches_clients);
@@ -188,8 +190,11 @@ Result<void> execute_operation(MapEditor& editor, const AdminEnvelope& envelope,
       unseal_volumes(editor, request.ids, request.seal_version);
       return {};
     case AdminOperation::kDeleteSealedVolumes:
-      return delete_sealed_volumes(editor, request.names, request.seal_version,
-                                   request.detaches_clients);
+      return check_snapshots_deletable(editor.get_map(), request.names, request.includes_snapshots)
+          .and_then([&] {
+            return delete_sealed_volumes(editor, request.names, request.seal_version,
+                                         request.detaches_clients);
+          });
     case AdminOperation::kSetVolumePolicy:
       return set_volume_policy(editor, request.names, request.policy);
     case AdminOperation::kAcceptLoss:
@@ -231,7 +236,8 @@ Result<void> execute_operation(MapEditor& editor, const AdminEnvelope& envelope,
     case AdminOperation::kUnfenceHost:
       return unfence_host(editor, request.host_name);
     case AdminOperation::kGrantVolumes:
-      return grant_volumes(editor, request.host_name, request.names, request.grant_mode);
+      return grant_volumes(editor, request.host_name, request.names, request.grant_mode,
+                           request.includes_snapshots);
     case AdminOperation::kRevokeVolumes:
       return revoke_volumes(editor, request.host_name, request.names);
     case AdminOperation::kUpdateAttachments:
@@ -242,6 +248,17 @@ Result<void> execute_operation(MapEditor& editor, const AdminEnvelope& envelope,
     case AdminOperation::kPinVolume:
       first_id = editor.get_map().version;
       return {};
+    case AdminOperation::kCreateSnapshots:
+      return create_snapshots(editor, request.host_name, request.names, request.creation_time)
+          .map(set_first_id);
+    case AdminOperation::kFlushSnapshots:
+      return flush_snapshots(editor, request.host_name, request.names, request.ids);
+    case AdminOperation::kDeleteSnapshots:
+      return delete_snapshots(editor, request.names, request.ids, request.detaches_clients);
+    case AdminOperation::kHoldSnapshots:
+    case AdminOperation::kReleaseSnapshots:
+      return set_snapshots_held(editor, request.names, request.ids,
+                                request.operation == AdminOperation::kHoldSnapshots);
     default:
       return make_error(ENOTSUP, "admin operation {} is unknown",
                         static_cast<int>(request.operation));

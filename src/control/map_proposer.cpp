@@ -6,6 +6,7 @@
 #include <cerrno>
 
 #include "base/test_hooks.hpp"
+#include "map/cut_transitions.hpp"
 #include "map/loss_transitions.hpp"
 #include "map/map_check.hpp"
 #include "map/map_format.hpp"
@@ -156,6 +157,7 @@ void MapProposer::append_batch() {
     return;
   }
   exempt_unaffected_volumes(editor);
+  apply_failures_to_snapshots(editor);
   record_proposer(editor, incarnation_);
   // Every node would refuse such a version, and nothing could follow it.
   if (const auto result = check_map_structure(editor.get_map(), base.get()); !result) {

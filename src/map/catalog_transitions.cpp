@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <set>
+#include <utility>
 #include <vector>
 
 #include "map/attachments.hpp"
@@ -22,6 +23,18 @@ Result<void> check_new_volume(const ClusterMap& map, const Volume& volume) {
     return make_error(EEXIST, "volume {:?} already exists", volume.name);
   }
   return check_volume(volume);
+}
+
+// Also drops the earlier sizes that no snapshot has.
+void record_earlier_size(const ClusterMap& map, Volume& volume) {
+  volume.earlier_sizes.push_back({map.version, volume.size});
+  const SnapshotCuts cuts = map.get_cuts(volume.id);
+  auto cut = cuts.begin();
+  for (const EarlierSize& earlier : std::exchange(volume.earlier_sizes, {})) {
+    const auto next_cut = std::ranges::lower_bound(cut, cuts.end(), earlier.end_version, {},
+                                                   &SnapshotCut::cut_version);
+    if (std::exchange(cut, next_cut) != next_cut) volume.earlier_sizes.push_back(earlier);
+  }
 }
 
 Result<void> check_owner_name(std::string_view name) {
@@ -52,6 +65,11 @@ Result<VolumeId> create_volumes(MapEditor& editor, std::span<const std::string> 
     return make_error(ENOSPC, "cannot create {} volumes: {} exist, and the limit is {}",
                       names.size(), map.volumes->size(), kMaxVolumeCount);
   }
+  if (get_base_volume_id(map.settings.next_volume_id + names.size()) <
+      map.settings.next_volume_id) {
+    return make_error(ENOSPC, "cannot create {} volumes: all 2^{} volume IDs have been used",
+                      names.size(), kVolumeIdBits);
+  }
   Volume volume{.size = size, .policy = policy, .accepted_loss_version = map.version};
   std::set<std::string_view> new_names;
   for (const std::string& name : names) {
@@ -78,6 +96,7 @@ Result<void> resize_volume(MapEditor& editor, std::string_view name, uint64_t si
       return make_error(EINVAL, "volume {:?} cannot shrink from {} to {} bytes", name, volume.size,
                         size);
     }
+    record_earlier_size(editor.get_map(), volume);
     volume.size = size;
     return check_volume(volume).map([&] { editor.put_volume(volume); });
   });

@@ -223,6 +223,12 @@ struct Revocation {
   MapVersion version = 0;
 };
 
+// The size that a volume had until the map version `end_version`.
+struct EarlierSize {
+  MapVersion end_version = 0;
+  uint64_t size = 0;
+};
+
 struct Volume {
   VolumeId id = 0;
   std::string name;
@@ -250,6 +256,9 @@ struct Volume {
   MapVersion prune_version = 0;
   AcceptedPoolLosses accepted_pool_losses;
   std::vector<Revocation> revocations{};  // Those that a request can still precede, oldest first.
+  // While it exceeds durable_version, homes destage the volume's blocks from before it at once.
+  MapVersion flush_version = 0;
+  std::vector<EarlierSize> earlier_sizes{};  // Those that its snapshots have, oldest first.
 };
 
 using SnapshotId = uint64_t;  // Starts at 1 and is never reused.
@@ -271,8 +280,12 @@ struct Snapshot {
   MapVersion prepare_version = 0;
   MapVersion cut_version = 0;
   MapVersion close_version = 0;
-  ShardId arbiter;  // The controller shard whose adoption of cut_version is the instant.
+  // The controller shard whose adoption of cut_version is the instant. Node 0 while the snapshot
+  // waits for its cut to begin.
+  ShardId arbiter;
   std::vector<VolumeId> volume_ids;  // Ascending, and not empty.
+  SnapshotId first_id = 0;           // Of the snapshots of its request, which share their cut.
+  std::vector<VolumeId> held_volume_ids{};  // Ascending. Their snapshots cannot be deleted.
 };
 
 // A map version for each kind of loss (map/data_loss.hpp).
@@ -290,6 +303,7 @@ struct Grant {
   // The map version that created the grant or last changed its access. An older handle may still
   // hold a forbidden write.
   MapVersion min_open_version = 0;
+  bool allows_snapshots = false;  // The host may read them and, with is_writable, create them.
 
   // Whether a handle or an NBD connection that was opened at `open_version` may write.
   [[nodiscard]] bool allows_writes(MapVersion open_version) const {
@@ -339,6 +353,7 @@ struct Attachment {
   AttachmentProtocol protocol = AttachmentProtocol::kNbd;
   bool is_superseded = false;  // A newer connection with its pinned name has begun to write.
   MapVersion host_deletion_version = 0;  // 0 if the host exists, or an earlier release deleted it.
+  MapVersion cut_version = 0;            // Of the exported snapshot, or 0 for the volume.
 };
 
 // The outcome of a recent admin request, which its retries get instead of being executed again.
@@ -379,6 +394,8 @@ struct ClusterSettings {
   SnapshotId next_snapshot_id = 1;
   // Random, and set by the first proposer. A history that starts anew in an empty etcd has another.
   uint64_t history_id = 0;
+  // The snapshots with a close_version up to this one are SnapshotState::kDurable.
+  MapVersion durable_version = 0;
 };
 
 // Ordered, so that iteration is deterministic.

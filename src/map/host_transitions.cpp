@@ -168,7 +168,8 @@ Result<void> unfence_host(MapEditor& editor, std::string_view name) {
 }
 
 Result<void> grant_volumes(MapEditor& editor, std::string_view host_name,
-                           std::span<const std::string> volume_names, GrantMode mode) {
+                           std::span<const std::string> volume_names, GrantMode mode,
+                           bool allows_snapshots) {
   if (mode > GrantMode::kReadOnly) {
     return make_error(EINVAL, "grant mode {} is unknown", static_cast<int>(mode));
   }
@@ -181,12 +182,14 @@ Result<void> grant_volumes(MapEditor& editor, std::string_view host_name,
       const bool is_writable = mode != GrantMode::kReadOnly;
       for (Grant& grant : host.grants) {
         // A repeated restriction gets a new version too, which refuses the delayed grants.
-        if (ids.erase(grant.volume_id) != 0 && !(grant.is_writable && is_writable)) {
+        if (ids.erase(grant.volume_id) == 0) continue;
+        if (!(grant.is_writable && is_writable)) {
           grant = {grant.volume_id, is_writable, map.version, map.version};
         }
+        grant.allows_snapshots = allows_snapshots;
       }
       for (const VolumeId id : ids) {
-        host.grants.push_back({id, is_writable, map.version, map.version});
+        host.grants.push_back({id, is_writable, map.version, map.version, allows_snapshots});
       }
       std::ranges::sort(host.grants, {}, &Grant::volume_id);
       return check_grant_count(map, host);

@@ -33,7 +33,8 @@ Result<void> unfence_host(MapEditor& editor, std::string_view name);
 
 // Replaces the host's grants of these volumes.
 Result<void> grant_volumes(MapEditor& editor, std::string_view host_name,
-                           std::span<const std::string> volume_names, GrantMode mode);
+                           std::span<const std::string> volume_names, GrantMode mode,
+                           bool allows_snapshots = false);
 Result<void> revoke_volumes(MapEditor& editor, std::string_view host_name,
                             std::span<const std::string> volume_names);
 void erase_grants_of_deleted_volumes(MapEditor& editor);

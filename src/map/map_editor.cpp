@@ -134,6 +134,20 @@ void MapEditor::put_snapshot(const Snapshot& snapshot) {
   map_.volume_cuts = index_volume_cuts(map_, predecessor_.get());
 }
 
+void MapEditor::replace_snapshots(const std::vector<Snapshot>& snapshots) {
+  if (snapshots.empty()) return;
+  auto& table = edit_table(&ClusterMap::snapshots);
+  for (const Snapshot& snapshot : snapshots) {
+    edited_snapshots_.insert(snapshot.id);
+    if (snapshot.volume_ids.empty()) {
+      table.erase(snapshot.id);
+    } else {
+      table.insert_or_assign(snapshot.id, snapshot);
+    }
+  }
+  map_.volume_cuts = index_volume_cuts(map_, predecessor_.get());
+}
+
 void MapEditor::erase_snapshot(SnapshotId id) {
   edited_snapshots_.insert(id);
   edit_table(&ClusterMap::snapshots).erase(id);
@@ -173,20 +187,10 @@ void MapEditor::erase_volume(VolumeId id) {
   edit_table(&ClusterMap::volumes).erase(id);
   std::vector<Snapshot> snapshots;
   for (const Snapshot& snapshot : std::views::values(*map_.snapshots)) {
-    if (std::ranges::binary_search(snapshot.volume_ids, id)) snapshots.push_back(snapshot);
+    if (!std::ranges::binary_search(snapshot.volume_ids, id)) continue;
+    remove_snapshot_volume(snapshots.emplace_back(snapshot), id);
   }
-  if (snapshots.empty()) return;
-  auto& table = edit_table(&ClusterMap::snapshots);
-  for (Snapshot& snapshot : snapshots) {
-    edited_snapshots_.insert(snapshot.id);
-    std::erase(snapshot.volume_ids, id);
-    if (snapshot.volume_ids.empty()) {
-      table.erase(snapshot.id);
-    } else {
-      table.insert_or_assign(snapshot.id, snapshot);
-    }
-  }
-  map_.volume_cuts = index_volume_cuts(map_, predecessor_.get());
+  replace_snapshots(snapshots);
 }
 
 void MapEditor::erase_session(SessionId id) {

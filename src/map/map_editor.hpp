@@ -50,6 +50,8 @@ class MapEditor {
   void put_attachment(const Attachment& attachment);
   void put_proposer(const Proposer& proposer);
   void put_snapshot(const Snapshot& snapshot);
+  // Erases those that have no volume. It derives the volumes' cuts only once.
+  void replace_snapshots(const std::vector<Snapshot>& snapshots);
   void erase_snapshot(SnapshotId id);
   void erase_proposer(uint64_t id);
   void erase_attachment(AttachmentId id);

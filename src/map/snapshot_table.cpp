@@ -62,6 +62,23 @@ bool has_volumes_of(const ClusterMap& map, const ClusterMap& previous) {
 
 }  // namespace
 
+void remove_snapshot_volume(Snapshot& snapshot, VolumeId id) {
+  std::erase(snapshot.volume_ids, id);
+  std::erase(snapshot.held_volume_ids, id);
+}
+
+bool is_snapshot_durable(const ClusterMap& map, VolumeId volume_id, MapVersion cut_version) {
+  const SnapshotCut* cut = find_cut(map.get_cuts(volume_id), cut_version);
+  return cut != nullptr && (cut->close_version <= map.settings.durable_version ||
+                            cut->close_version <= map.find_volume(volume_id)->durable_version);
+}
+
+uint64_t get_snapshot_size(const Volume& volume, MapVersion cut_version) {
+  const auto earlier =
+      std::ranges::upper_bound(volume.earlier_sizes, cut_version, {}, &EarlierSize::end_version);
+  return earlier != volume.earlier_sizes.end() ? earlier->size : volume.size;
+}
+
 EntryTable<VolumeId, std::vector<SnapshotCut>> index_volume_cuts(const ClusterMap& map,
                                                                  const ClusterMap* base) {
   if (base != nullptr && base->snapshots == map.snapshots) return base->volume_cuts;

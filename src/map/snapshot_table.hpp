@@ -6,6 +6,32 @@
 namespace symblock {
 
 inline constexpr size_t kMaxSnapshotNameSize = 63;
+inline constexpr size_t kMaxSnapshotCount = 32768;
+inline constexpr size_t kMaxSnapshotMemberCount = 524288;  // The sum over Snapshot::volume_ids.
+
+// Whether the snapshot has its close_version, and so its contents.
+inline bool is_closed(const Snapshot& snapshot) { return snapshot.state >= SnapshotState::kCached; }
+// Whether the snapshot is part of the cut in progress.
+inline bool is_being_cut(const Snapshot& snapshot) {
+  return !is_closed(snapshot) && snapshot.arbiter.node != 0;
+}
+
+inline bool has_snapshot_volume(const Snapshot& snapshot, VolumeId id) {
+  return std::ranges::binary_search(snapshot.volume_ids, id);
+}
+void remove_snapshot_volume(Snapshot& snapshot, VolumeId id);
+
+// Whether the pool has all blocks of the volume's snapshot with that cut. False if there is none.
+// Takes logarithmic time.
+bool is_snapshot_durable(const ClusterMap& map, VolumeId volume_id, MapVersion cut_version);
+
+// Returns the size that `volume` had at the cut.
+uint64_t get_snapshot_size(const Volume& volume, MapVersion cut_version);
+
+// No acceptance ends such a loss.
+constexpr bool is_snapshot_range_lost(const BaseSlice& base, MapVersion cut_version) {
+  return base.pool_loss_version >= cut_version;
+}
 
 // Returns ClusterMap::volume_cuts of `map`, from that of `base`, which may be null.
 EntryTable<VolumeId, std::vector<SnapshotCut>> index_volume_cuts(const ClusterMap& map,

@@ -28,6 +28,9 @@ class VolumeView {
       : map_(map), is_restricted_(!host_name.empty()), host_(map.find_host(host_name)) {}
 
   [[nodiscard]] const ClusterMap& get_map() const { return map_; }
+  [[nodiscard]] std::string_view get_host_name() const {
+    return host_ != nullptr ? host_->name : std::string_view();
+  }
   [[nodiscard]] HostId get_host_id() const { return host_ != nullptr ? host_->id : 0; }
 
   // Whether the host is fenced or does not exist, and so can have no session.
@@ -40,6 +43,14 @@ class VolumeView {
     const Grant* grant = is_blocked() ? nullptr : host_->find_grant(id);
     if (grant == nullptr) return VolumeAccess::kNone;
     return grant->is_writable ? VolumeAccess::kReadWrite : VolumeAccess::kReadOnly;
+  }
+
+  // Returns the access to the volume's snapshots. VolumeAccess::kReadWrite allows their creation.
+  [[nodiscard]] VolumeAccess get_snapshot_access(VolumeId id) const {
+    const VolumeAccess access = get_access(id);
+    const bool is_denied =
+        is_restricted_ && access != VolumeAccess::kNone && !host_->find_grant(id)->allows_snapshots;
+    return is_denied ? VolumeAccess::kNone : access;
   }
 
   // The error does not tell a host whether the volume exists.

@@ -52,6 +52,13 @@ struct ShardMetrics : ShardCounters<Counter> {
   mutable std::mutex fence_mutex;
   // The homes of this version have stored all volumes that await destage in it.
   std::atomic<MapVersion> stored_map_version{0};
+  // The homes of this version have finished its step of the cut in progress.
+  std::atomic<MapVersion> cut_map_version{0};
+  // The homes of this version have no dirty block from before the oldest close_version among the
+  // snapshots that are cached in it.
+  std::atomic<MapVersion> destaged_map_version{0};
+  // The homes of this version have no dirty block of a volume from before its flush_version.
+  std::atomic<MapVersion> flushed_map_version{0};
   // The pool's replies to this shard prove no rollback that this version does not account for.
   std::atomic<MapVersion> checked_map_version{0};
   // Set by the control loop: not 0 while the homes are to keep shutdown markers in the pool.

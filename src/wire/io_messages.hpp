@@ -102,7 +102,8 @@ struct IoRequest {
   ShardTime shard_time = 0;       // The writer's evidence, of the home's clock.
   WriterId writer_id = 0;
   uint32_t timeout_count = 0;  // The kUnconfirmed replies to earlier attempts.
-  uint32_t reserved = 0;
+  // If not 0, a read, a query or a listing is for the volume's snapshot with this cut.
+  MapVersion cut_version = 0;
 };
 static_assert(sizeof(IoRequest) == 96);
 

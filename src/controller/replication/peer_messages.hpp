@@ -107,7 +107,9 @@ struct PartHeader {
   // waiting.
   uint8_t is_speculative = 0;
   uint32_t write_span = 0;  // As in LockValue.
-  uint32_t reserved = 0;
+  // For kLockAndApply: the map version of the intent's own record, which decides the snapshots that
+  // contain the write.
+  MapVersion record_map_version = 0;
 };
 
 }  // namespace symblock

@@ -51,7 +51,7 @@ class AttachmentTest : public testing::Test, public MapBuilder {
   }
 
   void grant_disk(std::string_view host_name, GrantMode mode = GrantMode::kExclusive) {
-    EXPECT_EQ(apply_transition(grant_volumes, host_name, Names{"disk"}, mode), 0);
+    EXPECT_EQ(apply_transition(grant_volumes, host_name, Names{"disk"}, mode, false), 0);
   }
 
   // Each ends the write access of "host", and gives it back.
@@ -283,7 +283,7 @@ TEST_F(AttachmentTest, HostReservesOnlyNamesOfItsVolume) {
 }
 
 TEST_F(AttachmentTest, ReadOnlyHostGetsNoWritableAttachment) {
-  EXPECT_EQ(apply_transition(grant_volumes, "host", Names{"disk"}, GrantMode::kReadOnly), 0);
+  EXPECT_EQ(apply_transition(grant_volumes, "host", Names{"disk"}, GrantMode::kReadOnly, false), 0);
   EXPECT_EQ(apply_update({.opened = {make_attachment(2), make_attachment(3, false)}}), 0);
   EXPECT_FALSE(get_map().attachments->contains(2));
   EXPECT_TRUE(get_map().attachments->contains(3));

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "control/repair_planner.hpp"
+#include "map/cut_transitions.hpp"
 #include "map/loss_transitions.hpp"
 #include "map/map_check.hpp"
 #include "map/map_format.hpp"
@@ -112,6 +113,7 @@ class MapBuilder {
     edit(editor);
     if (editor.get_edit_count() == 0) return false;
     exempt_unaffected_volumes(editor);
+    apply_failures_to_snapshots(editor);
     const auto result =
         store.apply_update(editor.encode_delta()).and_then([&] { return check_map(get_map()); });
     EXPECT_TRUE(result) << result.error().message;

@@ -1,0 +1,44 @@
+// Users name the snapshot of one volume as VOLUME@NAME.
+#pragma once
+
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "map/volume_access.hpp"
+
+namespace symblock {
+
+struct SnapshotName {
+  std::string_view volume_name;
+  std::string_view name;
+};
+
+// One volume of a snapshot. Valid while the map is.
+struct VolumeSnapshot {
+  const Volume* volume = nullptr;
+  const Snapshot* snapshot = nullptr;
+
+  [[nodiscard]] std::string get_name() const { return volume->name + '@' + snapshot->name; }
+};
+
+constexpr bool is_snapshot_name(std::string_view text) {
+  return text.find('@') != std::string_view::npos;
+}
+
+// Fails with EINVAL or ENAMETOOLONG. The result refers to `text`.
+Result<SnapshotName> parse_snapshot_name(std::string_view text);
+
+// Fails with ENOENT, or with EACCES if the view's access to its snapshots is below `min_access`.
+Result<const Volume*> get_snapshot_volume(const VolumeView& view, std::string_view volume_name,
+                                          VolumeAccess min_access);
+
+// Returns one element for each of `names`, which may name snapshots that are not closed yet.
+Result<std::vector<VolumeSnapshot>> get_named_snapshots(const VolumeView& view,
+                                                        std::span<const std::string> names);
+
+// Returns the snapshots that the view may read, ordered by volume ID and then by age.
+std::vector<VolumeSnapshot> list_volume_snapshots(const VolumeView& view);
+
+}  // namespace symblock

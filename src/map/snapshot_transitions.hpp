@@ -1,0 +1,40 @@
+// The changes of snapshots that users request. Each edits nothing if it returns an error. `names`
+// are VOLUME@NAME. Element i of `ids`, if it exists, is the ID that snapshot i must still have.
+#pragma once
+
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "map/map_editor.hpp"
+
+namespace symblock {
+
+// Adds snapshots that wait for their cut (map/cut_transitions.hpp), and returns their first_id. An
+// empty `host_name` stands for an administrator.
+Result<SnapshotId> create_snapshots(MapEditor& editor, std::string_view host_name,
+                                    std::span<const std::string> names, uint64_t creation_time);
+
+// Sets the flush_version of the volumes whose snapshots are not durable.
+Result<void> flush_snapshots(MapEditor& editor, std::string_view host_name,
+                             std::span<const std::string> names, std::span<const SnapshotId> ids);
+
+// Fails with EBUSY if one is held, or has an NBD connection and `allows_attached` is false.
+Result<void> delete_snapshots(MapEditor& editor, std::span<const std::string> names,
+                              std::span<const SnapshotId> ids, bool allows_attached);
+
+Result<void> set_snapshots_held(MapEditor& editor, std::span<const std::string> names,
+                                std::span<const SnapshotId> ids, bool is_held);
+
+// Fails with EBUSY if one of the volumes has a held snapshot, and with ENOTEMPTY if it has any and
+// `includes_snapshots` is false. Ignores the names that no volume has.
+Result<void> check_snapshots_deletable(const ClusterMap& map,
+                                       std::span<const std::string> volume_names,
+                                       bool includes_snapshots);
+
+// Removes each volume from the snapshots for which `is_removed` holds, and has the pool drop the
+// versions that only those needed.
+void remove_snapshot_volumes(MapEditor& editor,
+                             const std::function<bool(const Snapshot&, VolumeId)>& is_removed);
+
+}  // namespace symblock

@@ -2,7 +2,8 @@
 //
 // An aggregate is encoded as the array of its fields, and an enumeration as its integer. Decoding
 // ignores extra fields and leaves missing ones at their defaults, so a format stays compatible if
-// fields are only appended. Decoding does not check that an enumerator exists.
+// fields are only appended. Decoding does not check that an enumerator exists. An aggregate with
+// a kRequiredFieldCount omits the later fields at its end that have their defaults.
 #pragma once
 
 #include <boost/preprocessor/repetition/enum_params.hpp>
@@ -54,6 +55,24 @@ auto tie_fields(Value& value) {
 }
 
 template <typename Value>
+size_t count_encoded_fields(const Value& value) {
+  size_t count = count_fields<Value>();
+  if constexpr (requires { Value::kRequiredFieldCount; }) {
+    constexpr size_t kFirst = Value::kRequiredFieldCount;
+    const Value defaults{};
+    count = kFirst;
+    [&]<size_t... kIndex>(std::index_sequence<kIndex...>) {
+      ((count = std::get<kFirst + kIndex>(tie_fields(value)) ==
+                        std::get<kFirst + kIndex>(tie_fields(defaults))
+                    ? count
+                    : kFirst + kIndex + 1),
+       ...);
+    }(std::make_index_sequence<count_fields<Value>() - kFirst>());
+  }
+  return count;
+}
+
+template <typename Value>
 ByteVector encode_value(const Value& value) {
   msgpack::sbuffer buffer;
   msgpack::pack(buffer, value);
@@ -93,7 +112,13 @@ MSGPACK_API_VERSION_NAMESPACE(MSGPACK_DEFAULT_API_NS) {
   struct pack<Value, std::enable_if_t<symblock::SerializedAsFields<Value>>> {
     template <typename Stream>
     packer<Stream>& operator()(packer<Stream>& output, const Value& value) const {
-      return output.pack(symblock::tie_fields(value));
+      const size_t count = symblock::count_encoded_fields(value);
+      output.pack_array(static_cast<uint32_t>(count));
+      size_t index = 0;
+      std::apply(
+          [&](const auto&... fields) { ((index++ < count ? output.pack(fields) : output), ...); },
+          symblock::tie_fields(value));
+      return output;
     }
   };
 

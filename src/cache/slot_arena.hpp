@@ -13,6 +13,7 @@
 #include "base/prefetch.hpp"
 #include "base/result.hpp"
 #include "block/routing.hpp"
+#include "block/snapshot_cut.hpp"
 #include "cache/entry_tag.hpp"
 #include "cache/volume_block_counts.hpp"
 
@@ -30,13 +31,6 @@ enum class SlotState : uint8_t {
 
 constexpr bool is_dirty_state(SlotState state) {
   return state == SlotState::kDirty || state == SlotState::kPreserved;
-}
-
-// The clean blocks of a snapshot have its cut_version in the high bits of their volume ID.
-inline constexpr unsigned kVolumeIdBits = 34;
-
-constexpr VolumeId make_cached_volume_id(VolumeId volume_id, MapVersion cut_version) {
-  return volume_id | VolumeId{cut_version} << kVolumeIdBits;
 }
 
 // Stored format. The tag is written last.

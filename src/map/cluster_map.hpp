@@ -227,9 +227,13 @@ struct Revocation {
 struct EarlierSize {
   MapVersion end_version = 0;
   uint64_t size = 0;
+
+  friend bool operator==(const EarlierSize&, const EarlierSize&) = default;
 };
 
 struct Volume {
+  static constexpr size_t kRequiredFieldCount = 20;
+
   VolumeId id = 0;
   std::string name;
   uint64_t size = 0;  // A multiple of kSectorSize. It never decreases.
@@ -297,6 +301,8 @@ struct LossVersions {
 };
 
 struct Grant {
+  static constexpr size_t kRequiredFieldCount = 4;
+
   VolumeId volume_id = 0;
   bool is_writable = false;
   MapVersion since_version = 0;  // The map version that last made it writable or read-only.
@@ -375,6 +381,8 @@ inline constexpr uint32_t kFirstClusterVersion = 4;
 inline constexpr uint32_t kMaxClusterVersion = 4;
 
 struct ClusterSettings {
+  static constexpr size_t kRequiredFieldCount = 13;
+
   uint64_t cluster_id = 0;
   VolumeId next_volume_id = 1;
   NodeId next_node_id = 1;

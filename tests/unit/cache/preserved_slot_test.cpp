@@ -80,12 +80,12 @@ TEST(PreservedSlotTest, SplitsAndMergesMoveEveryVersion) {
   SnapshotCache home;
   commit_write(home.slice, {.version = kBeforeCut, .block_count = 3});
   commit_write(home.slice, {.version = kAfterCut, .block_count = 3});
-  home.slice.add_clean({make_cached_volume_id(kVolume, 2), 1}, kZeroBlock, 0);
+  home.slice.add_clean({make_snapshot_volume_id(kVolume, 2), 1}, kZeroBlock, 0);
   const auto upper = home.slice.split_at(get_routing_key(kVolume, 1));
   EXPECT_EQ(list_slot_states(home.slice).size(), 2);
   EXPECT_EQ(list_slot_states(*upper).size(), 4);
   upper->release_clean_slots();
-  EXPECT_EQ(home.cache.arena.find({make_cached_volume_id(kVolume, 2), 1}), nullptr);
+  EXPECT_EQ(home.cache.arena.find({make_snapshot_volume_id(kVolume, 2), 1}), nullptr);
   home.slice.merge_next(*upper);
   home.slice.mark_clean_through(kBeforeCut);
   EXPECT_EQ(list_slot_states(home.slice).size(), 3);

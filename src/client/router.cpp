@@ -276,7 +276,7 @@ bool Router::handle_message(Channel& channel, const Message& message) {
   logical_time_ = std::max(logical_time_, reply->logical_time);
   link.credit = std::min(reply->connection_credit, kMaxConnectionCost);
   if (reply->tag == kPing.tag) {
-    shard_times_[get_shard_key(link.get_shard())] = reply->shard_time;
+    shard_times_.set_time(link.get_shard(), reply->shard_time);
     link.has_replied = true;
     shortage_start_tick_.reset();
     link.is_ping_outstanding = false;
@@ -301,9 +301,11 @@ bool Router::handle_message(Channel& channel, const Message& message) {
     return is_pending;
   }
   ClientOperation* operation = attempt.operation;
-  if (operation != nullptr && reply->status == IoStatus::kOk &&
-      payload.size() != get_reply_payload_size(*operation)) {
-    return false;
+  if (operation != nullptr && reply->status == IoStatus::kOk) {
+    const bool is_valid = operation->has_reply_payload()
+                              ? payload.size() == get_reply_payload_size(*operation)
+                              : shard_times_.merge_times(payload);
+    if (!is_valid) return false;
   }
   link.has_replied = true;
   Flow& flow = *attempt.flow;
@@ -329,7 +331,7 @@ bool Router::handle_message(Channel& channel, const Message& message) {
   if (operation == nullptr) return true;
   // A forwarder may be the source of any other status.
   if (reply->status == IoStatus::kOk || reply->status == IoStatus::kUnconfirmed) {
-    shard_times_[get_shard_key(operation->home)] = reply->shard_time;
+    shard_times_.set_time(operation->home, reply->shard_time);
     reply_map_version_ = std::max(reply_map_version_, message.map_version);
   }
   // The home has returned a write that waits for the pool, and so probably for a new map.

@@ -201,7 +201,7 @@ class Router final : private MessageHandler {
   std::vector<Attempt> attempts_;
   ObjectPool<Flow> flow_pool_;
   tsl::robin_map<uint64_t, Link*, IntegerHash> links_by_shard_;
-  ShardTimes shard_times_;            // Of each shard's last reply.
+  ShardTimes shard_times_;            // From all replies and challenges.
   MapVersion reply_map_version_ = 0;  // The highest of those replies.
   std::unique_ptr<Registration> timer_;
   HotRangeTable hot_ranges_{IntegerHash()(session_id_)};

@@ -22,8 +22,7 @@ void Router::add_evidence(const ClientOperation& operation, IoRequest& header) {
   const ShardTimes& times = writer != nullptr && is_rule_enabled("evidence_per_writer")
                                 ? writer->evidence_
                                 : shard_times_;
-  const auto time = times.find(get_shard_key(operation.home));
-  header.shard_time = time != times.end() ? time->second : 0;
+  header.shard_time = times.get_time(operation.home);
   header.timeout_count = operation.timeout_count;
 }
 
@@ -48,7 +47,7 @@ bool Router::handle_challenge(Channel& channel, ByteSpan body) {
   record_probe("client.write_challenged");
   attempt->link->record_progress(tick_);
   const ClientOperation* operation = attempt->operation;
-  if (operation != nullptr) shard_times_[get_shard_key(operation->home)] = challenge->time;
+  if (operation != nullptr) shard_times_.set_time(operation->home, challenge->time);
   Writer* writer = operation != nullptr ? operation->request->writer : nullptr;
   if (writer != nullptr && is_rule_enabled("confirm_per_writer")) {
     // A silent writer's backlog would hold its flow's credit for one timeout after another.

@@ -135,6 +135,7 @@ void Router::handle_map(const ClusterMap* previous) {
   const ClusterMap& map = *messenger_.get_map();
   if (is_session_closed_ || map.version < get_opening_version(session_id_)) return;
   if (map.find_session(session_id_) == nullptr) return close_session();
+  if (map_ == nullptr || previous->nodes != map.nodes) shard_times_.adopt_nodes(map);
   map_ = &map;
   writer_id_ = map.get_writer_id(session_id_);
   logical_time_ = std::max(logical_time_, get_first_write_version(map.version));

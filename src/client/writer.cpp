@@ -32,7 +32,7 @@ void Writer::confirm_probe() {
   if (has_ended_) return;
   SYMBLOCK_CHECK(is_probing_);
   is_probing_ = false;
-  evidence_.swap(probe_times_);
+  std::swap(evidence_, probe_times_);
   answer_challenges(probed_count_);
 }
 

@@ -2,14 +2,12 @@
 // that was submitted after its writer ended (docs/protocol.md, "Hold and confirm").
 #pragma once
 
-#include <tsl/robin_map.h>
-
 #include <cstdint>
 #include <set>
 #include <vector>
 
-#include "base/hash.hpp"
 #include "wire/io_messages.hpp"
+#include "wire/shard_times.hpp"
 
 namespace symblock {
 
@@ -17,9 +15,6 @@ class Client;
 class Router;
 struct BlockRequest;
 struct ClientOperation;
-
-// One time of each controller shard that has replied, by the shard's key.
-using ShardTimes = tsl::robin_map<uint64_t, ShardTime, IntegerHash>;
 
 // A home challenges a write that another writer may have overtaken. The front end then proves by a
 // *probe* that its client is still waiting. Requests without a Writer belong to the process, which

@@ -68,7 +68,11 @@ bool MirrorServer::handle_barrier(Channel& channel, ByteSpan body) {
   streams_[channel.get_id()] = {&channel, barrier->number};
   // Keeps the state that every home knows equal to the announced one.
   announce_space();
-  channel.send(MessageType::kMirrorAck, make_ack(barrier->number));
+  ShardTimes& times = context_.router.get_shard_times();
+  times.set_time(context_.get_shard_id(), context_.router.get_recent_writes().read_clock());
+  const MirrorAck ack = make_ack(barrier->number);
+  times.encode_times(store_value(
+      channel.append_frame(MessageType::kMirrorAck, sizeof ack + times.get_encoded_size()), ack));
   return true;
 }
 

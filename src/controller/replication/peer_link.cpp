@@ -85,7 +85,10 @@ bool PeerLink::handle_reply(const Message& message) {
   ByteSpan body = message.body;
   if (message.type == MessageType::kMirrorAck) {
     const auto ack = consume_value<MirrorAck>(body);
-    if (!ack || ack->barrier_number > sent_barrier_number_) return false;
+    if (!ack || ack->barrier_number > sent_barrier_number_ ||
+        !context_.router.get_shard_times().merge_times(body)) {
+      return false;
+    }
     sampler.record_replies(1, ack->barrier_number);
     handle_ack(*ack);
     return true;

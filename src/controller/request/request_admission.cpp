@@ -357,10 +357,19 @@ std::byte* RequestAdmission::send_reply(const ReplyTarget& target, IoReply reply
     budget_.remove_memory(account, memory_class, MemoryBudget::kAdmitted,
                           MemoryBudget::get_request_size(memory_class, target.cost));
   }
+  // Of a connection's concurrent requests, only the last one's reply needs the other shards' times.
+  ShardTimes& times = context_.router.get_shard_times();
+  const bool has_times = requester.is_host && requester.request_count == 0 &&
+                         target.is_write != 0 && reply.status == IoStatus::kOk && body_size == 0 &&
+                         is_rule_enabled("relay_shard_times");
+  if (has_times) body_size = times.get_encoded_size();
   // A short reply has no paid memory: it would keep the next request of the full size from fitting.
   budget_.add_memory(account, body_size < kBlockSize ? MemoryClass::kNone : memory_class,
                      MemoryBudget::kOutput, kReplyFrameSize + static_cast<uint32_t>(body_size));
-  return store_value(account.channel.append_reply(target.tag, sizeof(IoReply) + body_size), reply);
+  std::byte* body =
+      store_value(account.channel.append_reply(target.tag, sizeof(IoReply) + body_size), reply);
+  if (has_times) times.encode_times(body);
+  return body;
 }
 
 void RequestAdmission::finish_batch() {

@@ -343,6 +343,7 @@ void RequestRouter::handle_map(const ClusterMap* previous) {
       });
   if (previous == nullptr || previous->nodes != map.nodes) {
     context_.intent_budget.handle_map(map);
+    shard_times_.adopt_nodes(map);
     max_forwarded_bytes_ =
         kShardBudget / std::max<size_t>(map.list_up_nodes(NodeRole::kController).size(), 1);
   }

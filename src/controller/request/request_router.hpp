@@ -12,6 +12,7 @@
 #include "controller/request/scheduler.hpp"
 #include "wire/messenger.hpp"
 #include "wire/request_range.hpp"
+#include "wire/shard_times.hpp"
 
 namespace symblock {
 
@@ -64,6 +65,8 @@ class RequestRouter final : public ScheduledRequestHandler {
   [[nodiscard]] auto& get_requests() { return requests_.get_objects(); }
   [[nodiscard]] uint64_t get_arrival_count() const { return arrival_count_; }
   RecentWrites& get_recent_writes() { return recent_writes_; }
+  // The other shards' times. They are relayed to hosts, and play no part in this shard's checks.
+  ShardTimes& get_shard_times() { return shard_times_; }
   void observe_logical_time(LogicalTime time) { logical_time_ = std::max(logical_time_, time); }
   void advance_logical_time() { ++logical_time_; }
 
@@ -110,6 +113,7 @@ class RequestRouter final : public ScheduledRequestHandler {
   tsl::robin_map<VolumeId, VolumeEntry, IntegerHash> volumes_;
   AccessTable access_;
   RecentWrites recent_writes_;
+  ShardTimes shard_times_;
 };
 
 }  // namespace symblock

@@ -8,6 +8,7 @@
 #include "base/test_hooks.hpp"
 #include "control/admin_transition.hpp"
 #include "control/node_selection.hpp"
+#include "control/snapshot_outcome.hpp"
 #include "map/data_loss.hpp"
 
 namespace symblock {
@@ -271,6 +272,12 @@ std::optional<AdminReply> AdminService::find_outcome(PendingRequest& request) {
   }
   if (operation == AdminOperation::kSetVolumePolicy && receipt->error.code == 0) {
     return find_policy_outcome(map, request.envelope.request);
+  }
+  if ((operation == AdminOperation::kCreateSnapshots ||
+       operation == AdminOperation::kFlushSnapshots) &&
+      receipt->error.code == 0) {
+    if (std::exchange(request.checked_version, map.version) == map.version) return std::nullopt;
+    return find_snapshot_outcome(map, request.envelope.request, *receipt);
   }
   if (operation == AdminOperation::kStopCluster) {
     if (!map.settings.is_stopping) {

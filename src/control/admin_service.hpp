@@ -34,6 +34,7 @@ class AdminService {
     bool is_proposed = false;    // A proposal has executed it, and may have been committed.
     // For kStopCluster, once every slice is clean: when the wait for the pool's records ends.
     std::optional<Timestamp> record_deadline{};
+    MapVersion checked_version = 0;  // The last one in which a snapshot request was in progress.
   };
 
   Result<void> admit_request(const Identity& peer, AdminRequest& request);

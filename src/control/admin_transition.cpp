@@ -6,6 +6,7 @@
 
 #include "admin/admin_operations.hpp"
 #include "map/catalog_transitions.hpp"
+#include "map/cut_transitions.hpp"
 #include "map/drain_transitions.hpp"
 #include "map/loss_transitions.hpp"
 #include "map/mark_transitions.hpp"
@@ -250,7 +251,10 @@ Result<void> execute_operation(MapEditor& editor, const AdminEnvelope& envelope,
       return {};
     case AdminOperation::kCreateSnapshots:
       return create_snapshots(editor, request.host_name, request.names, request.creation_time)
-          .map(set_first_id);
+          .map([&](SnapshotId id) {
+            first_id = id;
+            begin_cut(editor);
+          });
     case AdminOperation::kFlushSnapshots:
       return flush_snapshots(editor, request.host_name, request.names, request.ids);
     case AdminOperation::kDeleteSnapshots:

@@ -35,6 +35,9 @@ std::string format_arguments(const AdminRequest& request) {
   text += get_grant_option(request.grant_mode);
   if (request.accept_data_loss) text += " --accept-data-loss";
   if (request.detaches_clients) text += " --detach";
+  if (request.includes_snapshots) {
+    text += operation == AdminOperation::kGrantVolumes ? " --snapshots" : " --with-snapshots";
+  }
   return text;
 }
 

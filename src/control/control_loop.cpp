@@ -15,6 +15,7 @@
 #include "control/peer_reads.hpp"
 #include "control/report_forwarder.hpp"
 #include "control/slow_node_monitor.hpp"
+#include "control/snapshot_planner.hpp"
 #include "map/map_check.hpp"
 
 namespace symblock {
@@ -88,6 +89,7 @@ class ControlLoop::Implementation final : private MessageHandler {
     load_collector_.handle_tick();
     maintainer_.handle_tick();
     marks_.handle_tick();
+    snapshot_planner_.handle_tick();
     admin_service_.handle_tick();
     save_map();
   }
@@ -221,6 +223,7 @@ class ControlLoop::Implementation final : private MessageHandler {
     monitor_.handle_map();
     maintainer_.handle_map(previous);
     marks_.handle_map(previous);
+    snapshot_planner_.handle_map(previous);
     context_.open_volumes.handle_map(*context_.get_map(), previous, context_.get_running_time());
     if (is_running()) update_admission();
   }
@@ -234,6 +237,7 @@ class ControlLoop::Implementation final : private MessageHandler {
   MapMaintainer maintainer_{context_, load_collector_};
   MarkMaintainer marks_{context_, collector_};
   PeerMonitor monitor_{context_, maintainer_, recorder_};
+  SnapshotPlanner snapshot_planner_{context_, collector_};
   DiskWatchdog disk_watchdog_{context_, collector_, maintainer_, recorder_};
   SlowNodeMonitor slow_monitor_{context_};
   ShutdownDestage destage_{context_};

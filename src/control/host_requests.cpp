@@ -30,18 +30,23 @@ Result<void> HostRequestFilter::admit_request(const ClusterMap& map, const Ident
     request.host_name = host.name;
     return {};
   }
+  const bool names_snapshots =
+      operation == AdminOperation::kCreateSnapshots || operation == AdminOperation::kFlushSnapshots;
+  if (!names_snapshots) request.names.clear();
   std::erase_if(request.ids, [&](SessionId id) {
-    const Session* session = map.find_session(id);
+    const Session* session = names_snapshots ? nullptr : map.find_session(id);
     return session != nullptr && session->host_id != host.host_id;
   });
   request = {.operation = operation,
              .name = request.name.substr(0, kMaxOwnerNameSize + 1),
+             .names = std::move(request.names),
              .ids = std::move(request.ids),
              .count = request.count,
              .host_name = host.name,
              .attachments = std::move(request.attachments),
              .library_id = request.library_id,
-             .returns_at_commit = request.returns_at_commit};
+             .returns_at_commit = request.returns_at_commit,
+             .creation_time = request.creation_time};
   if (operation == AdminOperation::kRenewSessions && request.ids.empty()) return {};
   const bool closes_session =
       operation == AdminOperation::kCloseSessions &&
@@ -56,8 +61,10 @@ Result<void> HostRequestFilter::admit_request(const ClusterMap& map, const Ident
   Timestamp& sustained_time =
       sustained_times_.try_emplace({host.host_id, is_attachment}, now).first->second;
   if (sustained_time - now >= static_cast<int>(max_burst_count) * kChangeInterval) {
-    return make_error(EBUSY, "host {:?} opens or closes {} more than {} times per second",
-                      host.name, is_attachment ? "NBD connections" : "sessions",
+    const char* action = is_attachment     ? "opens or closes NBD connections"
+                         : names_snapshots ? "changes snapshots or sessions"
+                                           : "opens or closes sessions";
+    return make_error(EBUSY, "host {:?} {} more than {} times per second", host.name, action,
                       std::chrono::seconds(1) / kChangeInterval);
   }
   sustained_time = std::max(sustained_time, now) + kChangeInterval;

@@ -74,7 +74,10 @@ NodeMetrics MetricsCollector::read_counters() const {
                       .disk_wait_milliseconds = static_cast<uint64_t>(context_.disk.wait_time /
                                                                       std::chrono::milliseconds(1)),
                       .is_disk_stalled = context_.disk.is_stalled,
-                      .stored_map_version = map_version};
+                      .stored_map_version = map_version,
+                      .cut_map_version = map_version,
+                      .destaged_map_version = map_version,
+                      .flushed_map_version = map_version};
   metrics.slow_nodes.assign(context_.slow_nodes.begin(), context_.slow_nodes.end());
   metrics.pause_timeout_nanoseconds = context_.pause_timeout.count();
   metrics.no_space_version = no_space_failure_.map_version;
@@ -100,9 +103,13 @@ NodeMetrics MetricsCollector::read_counters() const {
     fence_lock.unlock();
     metrics.is_ahead_of_reply |= fenced_version > map_version;
     metrics.fenced_map_version = std::min(metrics.fenced_map_version, fenced_version);
-    const MapVersion stored_version = source.stored_map_version.load();
-    metrics.stored_map_version =
-        stored_version > map_version ? 0 : std::min(metrics.stored_map_version, stored_version);
+    const auto add_version = [map_version](MapVersion& lowest_version, MapVersion version) {
+      lowest_version = version > map_version ? 0 : std::min(lowest_version, version);
+    };
+    add_version(metrics.stored_map_version, source.stored_map_version);
+    add_version(metrics.cut_map_version, source.cut_map_version);
+    add_version(metrics.destaged_map_version, source.destaged_map_version);
+    add_version(metrics.flushed_map_version, source.flushed_map_version);
   }
   context_.hooks.add_process_metrics(metrics);
   if (copy_samples_.size() > 1) {

@@ -111,6 +111,7 @@ class ControllerShard::Implementation final : public MessageHandler {
     context_.last_write_version = get_first_write_version(map.version);
     context_.router.handle_map(previous);
     context_.mark_reporter.handle_map(previous);
+    context_.cut_gate.handle_map(previous);
     const bool has_resumed_slice = context_.slices.adopt_map(previous);
     context_.pool.handle_map(context_.control);
     for_each_link([&](Link& link) { link.handle_map(previous); });
@@ -122,6 +123,7 @@ class ControllerShard::Implementation final : public MessageHandler {
       if (!home->is_closed()) home->handle_map();
     }
     context_.flush_coordinator.handle_map();
+    context_.snapshot_reporter.handle_map(previous);
     // Hosts learn of a planned move from the replies to their requests, which are forwarded.
     if (has_resumed_slice || (previous != nullptr && previous->nodes != map.nodes)) {
       context_.admission.announce_map_to_hosts();
@@ -162,6 +164,8 @@ class ControllerShard::Implementation final : public MessageHandler {
     context_.scheduler.handle_tick();
     context_.mark_reporter.handle_tick();
     context_.flusher.handle_tick();
+    context_.cut_gate.handle_tick();
+    if (context_.snapshot_reporter.handle_tick()) timer_.record_activity();
     context_.cache.arena.release_dropped_batch();
     scrub_cache();
     context_.cache.shrink_logged_requests();
@@ -229,6 +233,7 @@ class ControllerShard::Implementation final : public MessageHandler {
     context_.flusher.start_rounds();
     context_.listing_queue.start_listings();
     run_homes();
+    context_.cut_gate.finish_batch();
     context_.space_ledger.finish_batch();
     context_.destage_scheduler.send_batches();
     context_.sync_scheduler.advance_copies();

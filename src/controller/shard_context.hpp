@@ -28,6 +28,8 @@
 #include "controller/request/request_router.hpp"
 #include "controller/request/scheduler.hpp"
 #include "controller/slice_table.hpp"
+#include "controller/snapshot/cut_gate.hpp"
+#include "controller/snapshot/snapshot_reporter.hpp"
 
 namespace symblock {
 
@@ -116,6 +118,8 @@ struct ShardContext {
   FlushCoordinator flush_coordinator{*this};
   ListingQueue listing_queue{*this};
   MarkReporter mark_reporter{*this};
+  CutGate cut_gate{*this};
+  SnapshotReporter snapshot_reporter{*this};
   MirrorServer mirror_server{*this};
   CopyReceiver copy_receiver;
   SliceTable slices{*this};

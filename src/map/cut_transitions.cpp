@@ -1,5 +1,6 @@
 #include "map/cut_transitions.hpp"
 
+#include "base/hash.hpp"
 #include "base/test_hooks.hpp"
 #include "map/data_loss.hpp"
 #include "map/snapshot_table.hpp"
@@ -33,6 +34,11 @@ std::vector<const Snapshot*> select_waiting_snapshots(const ClusterMap& map) {
     snapshots.push_back(&snapshot);
   }
   return snapshots;
+}
+
+// A repeated cut probably gets another one. Homes are up, and leave nodes that are slow.
+ShardId choose_arbiter(const ClusterMap& map) {
+  return map.get_slice(IntegerHash()(map.version)).home->shard;
 }
 
 void abort_cut_without_arbiter(MapEditor& editor) {
@@ -73,17 +79,19 @@ std::vector<const Snapshot*> list_cut_snapshots(const ClusterMap& map) {
   return snapshots;
 }
 
-bool begin_cut(MapEditor& editor, ShardId arbiter) {
-  const ClusterMap& map = editor.get_map();
-  if (!list_cut_snapshots(map).empty()) return false;
-  const std::vector<const Snapshot*> snapshots = select_waiting_snapshots(map);
+bool can_begin_cut(const ClusterMap& map) {
   const auto is_offline = [](const Slice& slice) { return !slice.home || slice.is_recovering; };
-  if (snapshots.empty() || std::ranges::any_of(map.get_slices(), is_offline)) return false;
-  edit_snapshots(editor, snapshots, [&](Snapshot& snapshot) {
+  return !std::ranges::all_of(std::views::values(*map.snapshots), is_closed) &&
+         list_cut_snapshots(map).empty() && std::ranges::none_of(map.get_slices(), is_offline);
+}
+
+void begin_cut(MapEditor& editor) {
+  const ClusterMap& map = editor.get_map();
+  if (!can_begin_cut(map)) return;
+  edit_snapshots(editor, select_waiting_snapshots(map), [&](Snapshot& snapshot) {
     snapshot.prepare_version = map.version;
-    snapshot.arbiter = arbiter;
+    snapshot.arbiter = choose_arbiter(map);
   });
-  return true;
 }
 
 bool advance_cut(MapEditor& editor, MapVersion reported_version) {

@@ -12,9 +12,10 @@ namespace symblock {
 // Returns the snapshots of the cut in progress, which differ only in names and volumes.
 std::vector<const Snapshot*> list_cut_snapshots(const ClusterMap& map);
 
-// Begins a cut of the requests that have waited longest. Returns false, and edits nothing, if none
-// waits, if a cut is in progress, or if a slice has no home.
-bool begin_cut(MapEditor& editor, ShardId arbiter);
+// Whether a request waits, no cut is in progress, and every slice has a home that can serve.
+bool can_begin_cut(const ClusterMap& map);
+// If so, begins a cut of the requests that have waited longest.
+void begin_cut(MapEditor& editor);
 
 // Takes the next step, if the homes of `reported_version` have finished the current one. Returns
 // whether it did.

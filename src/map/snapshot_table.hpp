@@ -8,6 +8,8 @@ namespace symblock {
 inline constexpr size_t kMaxSnapshotNameSize = 63;
 inline constexpr size_t kMaxSnapshotCount = 32768;
 inline constexpr size_t kMaxSnapshotMemberCount = 524288;  // The sum over Snapshot::volume_ids.
+// The planner erases a snapshot that is not closed after this long.
+inline constexpr Duration kSnapshotCreationTimeout = std::chrono::seconds(60);
 
 // Whether the snapshot has its close_version, and so its contents.
 inline bool is_closed(const Snapshot& snapshot) { return snapshot.state >= SnapshotState::kCached; }

@@ -17,12 +17,9 @@ bool ShardFlusher::handle_requests(const Channel& channel, ByteSpan body) {
       case FlushAction::kConfirm:
         add_reply(requester, IoStatus::kOk);
         return true;
-      case FlushAction::kDestage: {
-        const auto [entry, is_new] = next_requesters_.try_emplace(request.volume_id);
-        entry->second.push_back(requester);
-        if (is_new) ready_volumes_.push_back(request.volume_id);
+      case FlushAction::kDestage:
+        add_requester(request.volume_id, requester);
         return true;
-      }
       case FlushAction::kBarrier: {
         const auto* volume = context_.router.find_volume(request.volume_id);
         barriers_.push_back(
@@ -33,6 +30,17 @@ bool ShardFlusher::handle_requests(const Channel& channel, ByteSpan body) {
     }
     return false;
   });
+}
+
+void ShardFlusher::start_local_flush(VolumeId volume_id) {
+  add_requester(volume_id, {});
+  context_.request_batch();
+}
+
+void ShardFlusher::add_requester(VolumeId volume_id, const FlushRequester& requester) {
+  const auto [entry, is_new] = next_requesters_.try_emplace(volume_id);
+  entry->second.push_back(requester);
+  if (is_new) ready_volumes_.push_back(volume_id);
 }
 
 // An intent writes only while it holds its anchor's lock. A write within one slice needs no wait,
@@ -94,7 +102,8 @@ void ShardFlusher::finish_part(FlushRound& round, IoStatus status) {
   for (const FlushRequester& requester : std::exchange(round.requesters, {})) {
     if (status != IoStatus::kRetry || !is_rule_enabled("flush_follows_restarted_home")) {
       add_reply(requester, status == IoStatus::kRetry ? IoStatus::kOk : status);
-    } else if (context_.messenger.find_channel(requester.channel_id) != nullptr) {
+    } else if (requester.channel_id == 0 ||
+               context_.messenger.find_channel(requester.channel_id) != nullptr) {
       next->second.push_back(requester);
     }
   }
@@ -107,6 +116,7 @@ void ShardFlusher::finish_part(FlushRound& round, IoStatus status) {
 }
 
 void ShardFlusher::add_reply(const FlushRequester& requester, IoStatus status) {
+  if (requester.channel_id == 0) return context_.snapshot_reporter.handle_flush_end(status);
   unsent_replies_[requester.channel_id].push_back({requester.tag, status});
 }
 

@@ -17,7 +17,7 @@ namespace symblock {
 struct ShardContext;
 
 struct FlushRequester {
-  ChannelId channel_id = 0;
+  ChannelId channel_id = 0;  // 0 for this shard's SnapshotReporter.
   uint64_t tag = 0;
 };
 
@@ -37,6 +37,7 @@ class ShardFlusher {
   explicit ShardFlusher(ShardContext& context) : context_(context) {}
 
   bool handle_requests(const Channel& channel, ByteSpan body);
+  void start_local_flush(VolumeId volume_id);
   void handle_tick() { should_check_barriers_ = true; }
   // Both run at the end of each batch: before the homes, and after them.
   void start_rounds();
@@ -61,6 +62,7 @@ class ShardFlusher {
     MapVersion version = 0;
   };
 
+  void add_requester(VolumeId volume_id, const FlushRequester& requester);
   void start_round(const RoundPointer& round);
   void answer_barriers();
   void add_reply(const FlushRequester& requester, IoStatus status);

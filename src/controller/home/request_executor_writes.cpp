@@ -316,6 +316,10 @@ RequestExecutor::Outcome RequestExecutor::append_request(Request& request) {
   if (!is_aligned) {
     if (const auto outcome = load_edge_blocks(request, edges)) return *outcome;
   }
+  // Before its hold, so that it has passed the gate if another write covers it.
+  if (!request.is_part() && !home_.shard.cut_gate.try_pass(home_, request)) [[unlikely]] {
+    return Outcome::kNeedsEvent;
+  }
   if (!is_trim) {
     if (const auto outcome = admit_write(request)) return *outcome;
   }
@@ -341,10 +345,12 @@ RequestExecutor::Outcome RequestExecutor::append_request(Request& request) {
   const bool needs_pool = needs_disks(request) && !may_flush_later;
   record.flags = (is_deletion ? kRecordDeletes : 0) | (needs_pool ? kRecordNeedsPool : 0) |
                  (may_flush_later ? kRecordNeedsMark : 0);
-  log_.append_record(record,
-                     [&](uint32_t index, MutableByteSpan block) {
-                       return edges.fill_block(request, index, block);
-                     })
+  log_.append_record(
+          record,
+          [&](uint32_t index, MutableByteSpan block) {
+            return edges.fill_block(request, index, block);
+          },
+          request.part.record_map_version)
       .state = {.reply = request.reply,
                 .is_self_contained = is_aligned && !request.is_part(),
                 .has_damaged_edge = edges.is_damaged[0] || edges.is_damaged[1],

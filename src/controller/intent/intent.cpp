@@ -28,6 +28,7 @@ Intent::Intent(const IntentAnchor& anchor, const IntentValue& value, Phase phase
       phase_(phase),
       own_block_(value.id.anchor_block),
       unstaged_length_(value.length),
+      record_map_version_(static_cast<MapVersion>(value.id.map_version)),
       logical_time_(get_first_write_version(static_cast<MapVersion>(value.id.map_version))) {
   home_.shard.intent_budget.add_intent(value.id.volume_id);
 }
@@ -66,8 +67,11 @@ std::unique_ptr<Intent> Intent::start(const IntentAnchor& anchor, Request& reque
   return intent;
 }
 
-std::unique_ptr<Intent> Intent::resume(const IntentAnchor& anchor, const IntentValue& value) {
-  std::unique_ptr<Intent> intent(new Intent(anchor, value, Phase::kLoadingPayload));
+std::unique_ptr<Intent> Intent::resume(const IntentAnchor& anchor, const ControlCell& cell) {
+  std::unique_ptr<Intent> intent(new Intent(anchor, cell.get_intent(), Phase::kLoadingPayload));
+  if (is_rule_enabled("resume_with_record_version")) {
+    intent->record_map_version_ = get_map_version(cell.version);
+  }
   if (const LockValue* lock = intent->find_anchor_lock()) {
     intent->adopt_lock(*lock);
   } else if (is_rule_enabled("apply_only_under_anchor_lock")) {
@@ -286,12 +290,18 @@ bool Intent::store_payload() {
     return false;
   }
   if (size == 0) {
+    if (is_rule_enabled("gate_intents") && !home_.shard.cut_gate.try_pass(home_, *request_)) {
+      return false;
+    }
     const RecordHeader header{.volume_id = id.volume_id,
                               .first_block = make_auxiliary_block(id.anchor_block, kIntentIndex),
                               .session_id = id.session_id,
                               .request_id = id.request_id,
                               .watermark = request_->header.watermark};
     awaited_version_ = log_.append_control_block(header, get_value_bytes(value_)).header.version;
+    if (is_rule_enabled("intent_record_decides_cut")) {
+      record_map_version_ = get_map_version(awaited_version_);
+    }
     enter_phase(Phase::kAwaitingCommit);
     return true;
   }

@@ -35,7 +35,7 @@ class Intent {
   static std::unique_ptr<Intent> start(const IntentAnchor& anchor, Request& request,
                                        IntentSpace space);
   // Continues a committed intent that an earlier activation left.
-  static std::unique_ptr<Intent> resume(const IntentAnchor& anchor, const IntentValue& value);
+  static std::unique_ptr<Intent> resume(const IntentAnchor& anchor, const ControlCell& cell);
   // Removes the locks and the payload of an intent that was never stored.
   static std::unique_ptr<Intent> undo(const IntentAnchor& anchor, const LockValue& anchor_lock);
   // Releases an orphaned lock, once all surviving parts of its write are applied or none can be.
@@ -148,6 +148,8 @@ class Intent {
   uint64_t own_block_;        // The first block of the lock that it releases in its own home.
   uint32_t write_span_ = 0;   // As in LockValue.
   uint32_t unstaged_length_;  // The write's first bytes, which only the anchor stores.
+  // As in PartHeader. An orphan has that of its start, which precedes its loss and every later cut.
+  MapVersion record_map_version_;
   // An orphan's verdict holds only for the lost blocks that it has counted.
   MapVersion checked_map_version_ = 0;
   uint64_t lost_block_count_ = 0;

@@ -170,7 +170,8 @@ std::shared_ptr<Intent::Attempt> Intent::send_part(PartOperation operation, uint
                         operation,
                         static_cast<uint8_t>(is_damaged),
                         static_cast<uint8_t>(is_speculative),
-                        write_span_};
+                        write_span_,
+                        record_map_version_};
   PeerLink& link = context.get_peer_link(slice.home->shard);
   std::byte* output = link.send_request(MessageType::kPartRequest, header,
                                         sizeof part + block_count * sizeof(uint32_t) + data.size(),

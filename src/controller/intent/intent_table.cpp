@@ -30,7 +30,7 @@ void IntentTable::resume_intents(VolumeId volume_id) {
   for (const ControlCell& cell : anchor_.home.cache.list_control_cells()) {
     if (cell.is_lock() || cell.address.volume_id != volume_id) continue;
     record_probe("controller.intent_resumed");
-    intents_.push_back(Intent::resume(anchor_, cell.get_intent()));
+    intents_.push_back(Intent::resume(anchor_, cell));
   }
   for (const LockValue& lock : anchor_.locks.get_locks()) {
     if (lock.intent.volume_id == volume_id && lock.first_block == lock.intent.anchor_block &&

@@ -163,9 +163,12 @@ bool ReplicatedLog::has_space(size_t block_count) const {
   return home_.shard.has_home_space(block_count) && has_window(mirror_) && has_window(syncing_);
 }
 
-void ReplicatedLog::prepare_header(RecordHeader& header) {
+void ReplicatedLog::prepare_header(RecordHeader& header, MapVersion intent_version) {
   SYMBLOCK_CHECK(home_.is_active());
-  header.version = home_.shard.allocate_write_version();
+  CutGate& gate = home_.shard.cut_gate;
+  header.version = gate.is_cut_in_progress()
+                       ? gate.allocate_write_version(header.volume_id, intent_version)
+                       : home_.shard.allocate_write_version();
   const auto* volume = home_.shard.router.find_volume(header.volume_id);
   if (volume != nullptr && !volume->may_cache_writes && is_rule_enabled("write_through_policy")) {
     header.flags |= volume->needs_mark ? kRecordNeedsMark : kRecordNeedsPool;

@@ -65,9 +65,9 @@ class ReplicatedLog {
   void finish_loading();
 
   [[nodiscard]] bool has_space(size_t block_count) const;
-  // `fill_block` is as for CachedSlice::append.
-  LogRecord& append_record(RecordHeader header, auto&& fill_block) {
-    prepare_header(header);
+  // `fill_block` is as for CachedSlice::append, and `intent_version` as for CutGate.
+  LogRecord& append_record(RecordHeader header, auto&& fill_block, MapVersion intent_version = 0) {
+    prepare_header(header, intent_version);
     LogRecord& record = home_.cache.append(header, fill_block);
     replicate_record(record);
     return record;
@@ -108,7 +108,7 @@ class ReplicatedLog {
   }
   void activate_follower(Follower& follower);
   void resend_records(Follower& follower);
-  void prepare_header(RecordHeader& header);
+  void prepare_header(RecordHeader& header, MapVersion intent_version);
   void replicate_record(LogRecord& record);
   void send_record(const Follower& follower, const LogRecord& record);
   void send_to_followers(MessageType type, const auto&... body);

@@ -105,8 +105,8 @@ enum class AdminOperation : uint8_t {
 
   // All of these use host_name. Those that take access away return once no write that needed it can
   // take effect.
-  kCreateHost = 48,  // AdminReply::first_id is the key_version.
-  kRekeyHost = 49,   // The same.
+  kCreateHost = 48,  // nvme. AdminReply::first_id is the key_version.
+  kRekeyHost = 49,   // The same. An empty `nvme` keeps the host's.
   kDeleteHost = 50,  // detaches_clients.
   kFenceHost = 51,
   kUnfenceHost = 52,
@@ -154,6 +154,7 @@ struct AdminRequest {
   // A grant also covers the volumes' snapshots, or a deletion of volumes also deletes them.
   bool includes_snapshots = false;
   uint64_t creation_time = 0;  // As in Snapshot.
+  NvmeIdentity nvme;
 };
 
 // The body of kAdminRequest. Retries repeat it unchanged, and the map's receipts ensure that it

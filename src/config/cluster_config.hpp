@@ -18,6 +18,7 @@
 namespace symblock {
 
 inline constexpr uint32_t kMaxThreadCount = 256;  // Of shards, and of NBD threads.
+inline constexpr uint32_t kMaxNvmeThreadCount = 16;
 inline constexpr const char* kDefaultCacheDirectory = "/dev/shm";
 
 struct EtcdConfig {
@@ -50,10 +51,19 @@ struct NbdConfig {
   friend bool operator==(const NbdConfig&, const NbdConfig&) = default;
 };
 
+struct NvmeConfig {
+  Endpoint endpoint;
+  uint32_t thread_count = 1;
+  std::string advertised_address;  // Empty unless the file sets it.
+
+  friend bool operator==(const NvmeConfig&, const NvmeConfig&) = default;
+};
+
 struct ControllerConfig : NodeConfig {
   uint64_t cache_size = 0;           // For all shards together.
   std::filesystem::path cache_path;  // A file on tmpfs or hugetlbfs.
   std::optional<NbdConfig> nbd;
+  std::optional<NvmeConfig> nvme{};
 
   friend bool operator==(const ControllerConfig&, const ControllerConfig&) = default;
 };

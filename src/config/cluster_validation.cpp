@@ -1,10 +1,8 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
-#include <arpa/inet.h>
 #include <sys/un.h>
 
 #include <algorithm>
-#include <array>
 #include <cerrno>
 #include <map>
 #include <set>
@@ -25,15 +23,6 @@ constexpr Duration kMaxFailureTimeout = std::chrono::hours(1);
 
 bool is_valid_name(std::string_view name) {
   return name.size() <= kMaxNameLength && check_name(name, "node");
-}
-
-// A client's address is compared as text.
-bool is_canonical_address(const std::string& address) {
-  const int family = address.find(':') == std::string::npos ? AF_INET : AF_INET6;
-  in6_addr binary{};
-  std::array<char, INET6_ADDRSTRLEN> text{};
-  return inet_pton(family, address.c_str(), &binary) == 1 &&
-         address == inet_ntop(family, &binary, text.data(), text.size());
 }
 
 // Keeps the first violation.

@@ -12,6 +12,7 @@
 #include "map/mark_transitions.hpp"
 #include "map/move_transitions.hpp"
 #include "map/node_transitions.hpp"
+#include "map/nvme_transitions.hpp"
 #include "map/shutdown_transitions.hpp"
 #include "map/snapshot_transitions.hpp"
 #include "map/volume_seals.hpp"
@@ -226,10 +227,10 @@ Result<void> execute_operation(MapEditor& editor, const AdminEnvelope& envelope,
       });
     case AdminOperation::kCreateHost:
       first_id = editor.get_map().version;
-      return create_host(editor, request.host_name);
+      return create_host(editor, request.host_name, request.nvme);
     case AdminOperation::kRekeyHost:
       first_id = editor.get_map().version;
-      return rekey_host(editor, request.host_name);
+      return rekey_host(editor, request.host_name, request.nvme);
     case AdminOperation::kDeleteHost:
       return delete_host(editor, request.host_name, request.detaches_clients);
     case AdminOperation::kFenceHost:
@@ -296,6 +297,7 @@ bool execute_admin_request(MapEditor& editor, const AdminEnvelope& envelope) {
   if (!result) {
     receipt.error = {result.error().code, result.error().message.substr(0, kMaxReceiptMessageSize)};
   }
+  assign_namespace_ids(editor);
   editor.put_receipt(receipt);
   if (map.receipts->size() > kMaxReceiptCount) drop_oldest_receipt(editor);
   return true;

@@ -33,6 +33,10 @@ std::string format_arguments(const AdminRequest& request) {
     text += fmt::format(" --policy {}", get_policy_name(request.policy));
   }
   text += get_grant_option(request.grant_mode);
+  if (!request.nvme.nqn.empty()) text += fmt::format(" --nqn {:?}", request.nvme.nqn);
+  for (const std::string& address : request.nvme.addresses) {
+    text += fmt::format(" --nvme-address {:?}", address);
+  }
   if (request.accept_data_loss) text += " --accept-data-loss";
   if (request.detaches_clients) text += " --detach";
   if (request.includes_snapshots) {

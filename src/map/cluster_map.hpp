@@ -50,6 +50,8 @@ struct SequenceNumber {
 };
 
 struct Node {
+  static constexpr size_t kRequiredFieldCount = 25;
+
   NodeId id = 0;
   std::string name;
   NodeRole role = NodeRole::kController;
@@ -82,6 +84,8 @@ struct Node {
   MapVersion drain_version = 0;  // The map version of an administrator's last drain.
   // The highest ClusterSettings::cluster_version that this incarnation supports, or 0 if unknown.
   uint32_t max_cluster_version = 0;
+  Endpoint nvme_endpoint{};  // As discovery lists it. The port is 0 if the node serves no NVMe.
+  uint16_t nvme_first_controller_id = 0;  // Of its lease (map/nvme_transitions.hpp), or 0.
 
   [[nodiscard]] Endpoint get_endpoint(uint32_t shard_index) const {
     const uint32_t port_offset = shard_index == kControlShardIndex ? 0 : shard_index + 1;
@@ -310,6 +314,9 @@ struct Grant {
   // hold a forbidden write.
   MapVersion min_open_version = 0;
   bool allows_snapshots = false;  // The host may read them and, with is_writable, create them.
+  // Only if the host has an NQN: the NVMe namespace ID, and the map version that assigned it.
+  uint32_t namespace_id = 0;
+  MapVersion namespace_version = 0;
 
   // Whether a handle or an NBD connection that was opened at `open_version` may write.
   [[nodiscard]] bool allows_writes(MapVersion open_version) const {
@@ -317,14 +324,25 @@ struct Grant {
   }
 };
 
+struct NvmeIdentity {
+  std::string nqn;  // Empty if the host may not use NVMe.
+  // If there are any, the host connects only from them, and does not authenticate.
+  std::vector<std::string> addresses;
+
+  friend bool operator==(const NvmeIdentity&, const NvmeIdentity&) = default;
+};
+
 // A machine with its own key, which reaches only the volumes granted to it.
 struct Host {
+  static constexpr size_t kRequiredFieldCount = 6;
+
   HostId id = 0;
   std::string name;
   MapVersion key_version = 0;          // The map version that issued its key.
   bool is_fenced = false;              // It has no sessions, and can open none.
   std::vector<Grant> grants;           // Ordered by volume.
   MapVersion restriction_version = 0;  // The map version that created it or last fenced it.
+  NvmeIdentity nvme{};
 
   [[nodiscard]] const Grant* find_grant(VolumeId volume_id) const;
 };
@@ -404,6 +422,7 @@ struct ClusterSettings {
   uint64_t history_id = 0;
   // The snapshots with a close_version up to this one are SnapshotState::kDurable.
   MapVersion durable_version = 0;
+  uint32_t next_namespace_id = 1;
 };
 
 // Ordered, so that iteration is deterministic.

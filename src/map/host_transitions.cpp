@@ -7,6 +7,7 @@
 #include "map/attachments.hpp"
 #include "map/catalog_transitions.hpp"
 #include "map/map_check.hpp"
+#include "map/nvme_transitions.hpp"
 
 namespace symblock {
 namespace {
@@ -118,24 +119,28 @@ Result<void> check_host_detached(const ClusterMap& map, HostId host_id) {
   return {};
 }
 
-Result<void> create_host(MapEditor& editor, const std::string& name) {
+Result<void> create_host(MapEditor& editor, const std::string& name, const NvmeIdentity& nvme) {
   const ClusterMap& map = editor.get_map();
   if (map.find_host(name) != nullptr) return make_error(EEXIST, "host {:?} already exists", name);
   if (map.hosts->size() >= kMaxHostCount) {
     return make_error(ENOSPC, "cannot create a host: the limit of {} exist", kMaxHostCount);
   }
-  return check_name(name, "host").map([&] {
-    const HostId id = editor.edit_settings().next_host_id++;
-    editor.put_host(
-        {.id = id, .name = name, .key_version = map.version, .restriction_version = map.version});
+  if (auto result = check_name(name, "host"); !result) return result;
+  Host host{
+      .name = name, .key_version = map.version, .restriction_version = map.version, .nvme = nvme};
+  return check_nvme_host(map, host).map([&] {
+    host.id = editor.edit_settings().next_host_id++;
+    editor.put_host(host);
   });
 }
 
-Result<void> rekey_host(MapEditor& editor, std::string_view name) {
+Result<void> rekey_host(MapEditor& editor, std::string_view name, const NvmeIdentity& nvme) {
   return edit_host(editor, name, [&](Host& host) {
     host.key_version = editor.get_map().version;
-    close_host_sessions(editor, host.id);
-    return Result<void>();
+    if (!nvme.nqn.empty() || !nvme.addresses.empty()) host.nvme = nvme;
+    return check_nvme_host(editor.get_map(), host).map([&] {
+      close_host_sessions(editor, host.id);
+    });
   });
 }
 
@@ -184,7 +189,8 @@ Result<void> grant_volumes(MapEditor& editor, std::string_view host_name,
         // A repeated restriction gets a new version too, which refuses the delayed grants.
         if (ids.erase(grant.volume_id) == 0) continue;
         if (!(grant.is_writable && is_writable)) {
-          grant = {grant.volume_id, is_writable, map.version, map.version};
+          grant.is_writable = is_writable;
+          grant.since_version = grant.min_open_version = map.version;
         }
         grant.allows_snapshots = allows_snapshots;
       }
@@ -192,7 +198,7 @@ Result<void> grant_volumes(MapEditor& editor, std::string_view host_name,
         host.grants.push_back({id, is_writable, map.version, map.version, allows_snapshots});
       }
       std::ranges::sort(host.grants, {}, &Grant::volume_id);
-      return check_grant_count(map, host);
+      return check_grant_count(map, host).and_then([&] { return check_nvme_host(map, host); });
     });
   });
 }

@@ -1,8 +1,10 @@
 #include "map/map_check.hpp"
 
 #include <absl/strings/ascii.h>
+#include <arpa/inet.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 #include <set>
 
@@ -136,6 +138,20 @@ Result<void> check_name(std::string_view name, std::string_view description) {
                       description, name);
   }
   return {};
+}
+
+bool is_canonical_address(const std::string& address) {
+  const int family = address.find(':') == std::string::npos ? AF_INET : AF_INET6;
+  in6_addr binary{};
+  std::array<char, INET6_ADDRSTRLEN> text{};
+  return inet_pton(family, address.c_str(), &binary) == 1 &&
+         address == inet_ntop(family, &binary, text.data(), text.size());
+}
+
+std::string unmap_ipv4_address(std::string address) {
+  constexpr std::string_view kIpv4Prefix = "::ffff:";
+  if (address.starts_with(kIpv4Prefix)) address.erase(0, kIpv4Prefix.size());
+  return address;
 }
 
 Result<void> check_node(const Node& node) {

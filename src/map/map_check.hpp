@@ -28,6 +28,10 @@ Result<void> check_base_slice_count(size_t count);
 // A name is letters, digits, '.', '_' and '-', and starts with a letter or a digit. `description`
 // says in the error what is named.
 Result<void> check_name(std::string_view name, std::string_view description);
+// Whether `address` is an IP address in the form in which a client's is compared as text.
+bool is_canonical_address(const std::string& address);
+// Removes the prefix that an IPv6 socket gives the address of an IPv4 client.
+std::string unmap_ipv4_address(std::string address);
 Result<void> check_node(const Node& node);
 Result<void> check_volume(const Volume& volume);
 

@@ -8,6 +8,7 @@
 #include "map/drain_transitions.hpp"
 #include "map/failure_domains.hpp"
 #include "map/map_check.hpp"
+#include "map/nvme_transitions.hpp"
 #include "map/pool_placement.hpp"
 #include "map/replica_verification.hpp"
 #include "map/rollback.hpp"
@@ -126,6 +127,7 @@ Result<void> admit_node(MapEditor& editor, Node node, const StorageEvidence& evi
   const bool is_storage_new = known == nullptr || known->storage_id != node.storage_id;
   node.id = known == nullptr ? editor.edit_settings().next_node_id++ : known->id;
   node.is_up = true;
+  node.nvme_first_controller_id = choose_nvme_lease(map, node);
   node.failure_domain = choose_failure_domain(map, node).value();
   node.drain_reason = is_same_process ? known->drain_reason : DrainReason::kAdministrator;
   node.drain_version = known == nullptr ? 0 : known->drain_version;

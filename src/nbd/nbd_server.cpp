@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "frontend/cluster_access.hpp"
+#include "map/map_check.hpp"
 #include "nbd/nbd_connection.hpp"
 
 namespace symblock {
@@ -120,10 +121,7 @@ class ThreadWorker final : public NbdServer::Worker {
     if (client.host.empty()) return make_error(ECONNRESET, "the client reset the connection");
     if (client.port == 0) return &own_group_;
     const FrontEndOptions& options = state_.options;
-    std::string address = client.host;
-    if (constexpr std::string_view kIpv4Prefix = "::ffff:"; address.starts_with(kIpv4Prefix)) {
-      address.erase(0, kIpv4Prefix.size());
-    }
+    const std::string address = unmap_ipv4_address(client.host);
     if (const auto entry = options.client_hosts.find(address);
         entry != options.client_hosts.end()) {
       return &get_group(entry->second);

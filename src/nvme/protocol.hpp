@@ -18,7 +18,6 @@ inline constexpr uint32_t kMaxTransferSize = 1 << 20;
 inline constexpr uint32_t kMaxAdminTransferSize = 64 << 10;
 inline constexpr uint16_t kMaxIoQueueCount = 4;
 inline constexpr uint16_t kMaxQueueDepth = 128;
-inline constexpr uint32_t kMaxNamespaceCount = 4096;  // Per host.
 inline constexpr uint32_t kMaxNamespaceId = NVME_NSID_ALL - 1;
 
 inline constexpr uint32_t kSpecificationVersion = 0x010400;

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "io/reactor.hpp"
+#include "map/nvme_transitions.hpp"
 
 namespace symblock::nvme {
 
@@ -33,11 +33,5 @@ struct HostView {
   // Must be equal on all ports for equal contents, and increase with each change of `ports`.
   uint64_t generation = 0;
 };
-
-inline std::string get_subsystem_nqn(uint64_t cluster_id) {
-  // A UUID of version 8, whose contents are up to the vendor.
-  return fmt::format("nqn.2014-08.org.nvmexpress:uuid:{:08x}-{:04x}-8000-8000-{:012x}",
-                     cluster_id >> 32, (cluster_id >> 16) & 0xffff, cluster_id & 0xffff);
-}
 
 }  // namespace symblock::nvme

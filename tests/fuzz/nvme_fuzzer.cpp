@@ -75,8 +75,8 @@ bool run_input(ByteSpan input) {
 }
 
 std::vector<ByteVector> generate_seeds() {
-  return {encode_session(nvme::get_subsystem_nqn(1), 0),
-          encode_session(nvme::get_subsystem_nqn(1), nvme::kBothDigests),
+  return {encode_session(get_subsystem_nqn(1), 0),
+          encode_session(get_subsystem_nqn(1), nvme::kBothDigests),
           encode_session(NVME_DISC_SUBSYS_NAME, 0)};
 }
 

@@ -32,7 +32,7 @@ int main(int argc, char** argv) {
                                      std::bind_front(&nvme::Target::accept_connection, &target))
                             .value());
   }
-  std::cout << nvme::get_subsystem_nqn(kClusterId) << '\n' << std::flush;
+  std::cout << get_subsystem_nqn(kClusterId) << '\n' << std::flush;
 
   const std::jthread input_thread([&] {
     uint32_t id = 0;

@@ -3,6 +3,7 @@
 
 #include "control/admin_transition.hpp"
 #include "control/map_database.hpp"
+#include "map/nvme_transitions.hpp"
 #include "unit/map/map_builder.hpp"
 #include "wire/message_type.hpp"
 
@@ -48,9 +49,12 @@ void fill_tables(MapEditor& editor) {
                            fmt::format("{0}~{1}.{1}", make_name(index), kLarge), true, kLarge, true,
                            kLarge, kHuge, kLarge, AttachmentProtocol::kNbd, true, kLarge});
   }
-  const std::vector<Grant> grants(kMaxGrantCount / kMaxHostCount, {kLarge, true, kLarge, kLarge});
+  const std::vector<Grant> grants(kMaxGrantCount / kMaxHostCount,
+                                  {kLarge, true, kLarge, kLarge, true, kLarge, kLarge});
+  const NvmeIdentity nvme{std::string(kMaxNqnSize, 'x'),
+                          {kMaxNvmeAddressCount, std::string(39, 'f')}};
   for (uint32_t index = 0; index < kMaxHostCount; ++index) {
-    editor.put_host({kLarge + index, make_name(index), kLarge, true, grants, kLarge});
+    editor.put_host({kLarge + index, make_name(index), kLarge, true, grants, kLarge, nvme});
   }
   for (uint32_t index = 0; index < kMaxReceiptCount; ++index) {
     editor.put_receipt({kHuge + index, kLarge, kHuge, {EIO, std::string(400, 'x')}});

@@ -46,6 +46,10 @@ void print_status(const Json& status, const RiskList& risks) {
   fmt::print("Data:   {} volume{}, {} provisioned, {} dirty, {} with a single copy\n", volume_count,
              volume_count == 1 ? "" : "s", format_size(status["provisioned_bytes"]),
              format_size(status["dirty_bytes"]), format_size(status["single_copy_bytes"]));
+  if (status["snapshot_bytes"] != 0) {
+    fmt::print("        {} of the pool is held by snapshots\n",
+               format_size(status["snapshot_bytes"]));
+  }
   fmt::print("Map:    version {}, {} slices, {} sessions\n", status["map_version"].get<size_t>(),
              status["slices"]["total"].get<size_t>(), status["session_count"].get<size_t>());
   print_node_table(status["controllers"], NodeRole::kController, "controller", risks);

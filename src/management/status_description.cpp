@@ -4,6 +4,7 @@
 #include "management/etcd_status.hpp"
 #include "management/node_description.hpp"
 #include "management/redundancy_estimate.hpp"
+#include "map/pool_placement.hpp"
 #include "map/volume_access.hpp"
 
 namespace symblock {
@@ -21,6 +22,8 @@ Json describe_status(const ClusterStatus& status, bool is_abbreviated) {
           {"provisioned_bytes", compute_provisioned_bytes(*status.map)},
           {"usable_bytes", status.estimate_storable_bytes()},
           {"session_count", status.map->sessions->size()},
+          {"snapshot_bytes", status.sum_metric(NodeRole::kPool, &ShardSample::pool_snapshot_bytes) /
+                                 kPoolReplicaCount},
           {"dirty_bytes", sum_controllers(&ShardSample::dirty_bytes)},
           {"single_copy_bytes", sum_controllers(&ShardSample::single_copy_bytes)},
           {"seconds_until_redundant", seconds ? Json(*seconds) : Json()},

@@ -13,6 +13,7 @@
 #include "map/map_check.hpp"
 #include "map/map_health.hpp"
 #include "map/volume_access.hpp"
+#include "shard/stored_block_counts.hpp"
 
 namespace symblock {
 namespace {
@@ -27,10 +28,14 @@ constexpr std::array kMarkNames{"clear", "set", "clearing"};
 
 Json describe_volume(const Volume& volume, const HealthSummary& summary, VolumeUsage& usage) {
   const bool is_lost = std::ranges::count(summary.lost_volumes, volume.id) > 0;
+  const auto get_bytes = [&](VolumeId key) {
+    return usage.used_bytes ? Json((*usage.used_bytes)[key]) : Json();
+  };
   return {{"name", volume.name},
           {"id", volume.id},
           {"size_bytes", volume.size},
-          {"used_bytes", usage.used_bytes ? Json((*usage.used_bytes)[volume.id]) : Json()},
+          {"used_bytes", get_bytes(volume.id)},
+          {"snapshot_bytes", get_bytes(get_history_key(volume.id))},
           {"policy", get_policy_name(volume.policy)},
           {"dirty_mark", kMarkNames.at(static_cast<size_t>(volume.mark))},
           {"has_lost_data", is_lost},

@@ -11,7 +11,8 @@
 namespace symblock {
 
 struct VolumeUsage {
-  // The data in the pool, without its second replica. Unset if no pool node has answered.
+  // The data in the pool, without its second replica. Unset if no pool node has answered. What only
+  // a volume's snapshots need is under get_history_key.
   std::optional<std::map<VolumeId, uint64_t>> used_bytes;
   std::map<VolumeId, std::set<std::string>> read_write_hosts;
   std::map<VolumeId, std::set<std::string>> read_only_hosts;

@@ -83,6 +83,8 @@ constexpr std::array kPoolMetrics = std::to_array<SampledMetric>({
      "Damaged blocks without an intact replica."},
     {"pool_disk_errors_total", &ShardSample::pool_disk_error_count, "Failed disk operations."},
     {"pool_used_bytes", &ShardSample::used_bytes, "Stored data."},
+    {"pool_snapshot_bytes", &ShardSample::pool_snapshot_bytes,
+     "Stored data that only snapshots need."},
     {"pool_capacity_bytes", &ShardSample::capacity_bytes, "Space for data."},
     {"pool_full_shards", &ShardSample::pool_full_shard_count, "Shards that refuse new blocks."},
     {"pool_damaged_shards", &ShardSample::pool_damaged_shard_count,

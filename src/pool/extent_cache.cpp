@@ -142,6 +142,10 @@ void ExtentCache::update_totals(ExtentDirectory& directory, const ExtentKey& key
   }
   if (!is_auxiliary_block(key.first_block)) {
     block_count_changes_[key.volume_id] += sign * entry.block_count;
+    if (history.block_count != 0) {
+      block_count_changes_[get_history_key(key.volume_id)] += sign * history.block_count;
+      totals_.history_block_count += sign * history.block_count;
+    }
     directory.data_block_count += block_change;
     if (!directory.is_discarded) totals_.data_block_count += block_change;
   }

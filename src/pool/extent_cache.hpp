@@ -13,9 +13,10 @@ namespace symblock::pool {
 
 // Sums over the directory entries.
 struct ExtentTotals {
-  int64_t block_count = 0;       // Without discarded directories.
-  int64_t data_block_count = 0;  // Also without auxiliary blocks.
-  int64_t pageable_count = 0;    // With their history pages.
+  int64_t block_count = 0;          // Without discarded directories.
+  int64_t data_block_count = 0;     // Also without auxiliary blocks.
+  int64_t history_block_count = 0;  // With discarded directories.
+  int64_t pageable_count = 0;       // With their history pages.
   int64_t inline_size = 0;  // The bytes of the other extents and of the summaries in a checkpoint.
   int64_t excess_entry_count = 0;  // Their entries beyond half of the most that stay inline.
   int64_t tombstone_size = 0;      // An upper bound of the usable bytes that tombstones take.

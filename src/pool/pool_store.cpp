@@ -151,6 +151,7 @@ void PoolStore::flush() {
 void PoolStore::publish_usage() {
   metrics_.capacity_bytes = get_usable_slot_count() * kFullPercent / 100 * kBlockSize;
   metrics_.used_bytes = index_.get_block_count() * kBlockSize;
+  metrics_.pool_snapshot_bytes = index_.get_cache().get_totals().history_block_count * kBlockSize;
 }
 
 void PoolStore::handle_tick() {

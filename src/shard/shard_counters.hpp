@@ -73,6 +73,9 @@ struct ShardCounters {
   Value challenge_timeout_count{};
   Value admitted_bytes{};            // Of MemoryBudget.
   Value unadmitted_request_count{};  // Its tickets.
+
+  // Pool shards: the part of used_bytes that only snapshots need.
+  Value pool_snapshot_bytes{};
 };
 
 // A reading of one shard's counters, or the sum of several readings. Serialized in replies.

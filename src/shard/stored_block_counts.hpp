@@ -10,6 +10,9 @@
 
 namespace symblock {
 
+// The key under which the blocks that only a volume's snapshots need are counted.
+constexpr VolumeId get_history_key(VolumeId id) { return id | VolumeId{1} << 63; }
+
 using BlockCountChanges = std::unordered_map<VolumeId, int64_t>;
 
 class StoredBlockCounts {

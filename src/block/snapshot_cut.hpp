@@ -35,11 +35,21 @@ constexpr bool is_in_any_snapshot(WriteVersion version, SnapshotCuts cuts) {
   return !cuts.empty() && is_in_snapshot(version, cuts.back());
 }
 
-// Whether a snapshot contains `version` and not `next_version`, a higher one of the same block.
-constexpr bool is_retained(WriteVersion version, WriteVersion next_version, SnapshotCuts cuts) {
+constexpr bool has_cut_after(SnapshotCuts cuts, MapVersion map_version) {
+  return !cuts.empty() && cuts.back().cut_version > map_version;
+}
+
+// Returns the oldest snapshot that contains `version`, or null.
+constexpr const SnapshotCut* find_oldest_cut(WriteVersion version, SnapshotCuts cuts) {
   const auto oldest = std::ranges::partition_point(
       cuts, [version](SnapshotCut cut) { return !is_in_snapshot(version, cut); });
-  return oldest != cuts.end() && !is_in_snapshot(next_version, *oldest);
+  return oldest != cuts.end() ? &*oldest : nullptr;
+}
+
+// Whether a snapshot contains `version` and not `next_version`, a higher one of the same block.
+constexpr bool is_retained(WriteVersion version, WriteVersion next_version, SnapshotCuts cuts) {
+  const SnapshotCut* oldest = find_oldest_cut(version, cuts);
+  return oldest != nullptr && !is_in_snapshot(next_version, *oldest);
 }
 
 // Names a snapshot in tables that are keyed by volume. With a `cut_version` of 0 it is `volume_id`.

@@ -79,7 +79,8 @@ class Client::Implementation final : private RouterHandler, private CompletionHa
   }
 
   bool try_hold_request(BlockRequest& request) {
-    if (request.type == RequestType::kFlush || !may_have_write_before_recovery(request))
+    if (request.type == RequestType::kFlush || request.volume.cut_version != 0 ||
+        !may_have_write_before_recovery(request))
       return false;
     Barrier& barrier = barriers_[request.volume.id];
     barrier.held_requests.push_back(&request);
@@ -249,8 +250,10 @@ class Client::Implementation final : private RouterHandler, private CompletionHa
   // An earlier attempt of a write may still be in transit, and arrive after the cause of `error`
   // has ended.
   void fail_operation(ClientOperation& operation, uint8_t error) {
-    if (operation.type != IoOperation::kWrite || operation.attempt_count == 1 ||
-        operation.deferred_error != 0 || !is_rule_enabled("client.cancel_failed_writes")) {
+    const bool is_write = operation.type == IoOperation::kWrite ||
+                          (operation.type == IoOperation::kTrim && error == ENOSPC);
+    if (!is_write || operation.attempt_count == 1 || operation.deferred_error != 0 ||
+        !is_rule_enabled("client.cancel_failed_writes")) {
       return finish_operation(operation, error);
     }
     record_probe("client.write_cancelled");
@@ -276,9 +279,13 @@ class Client::Implementation final : private RouterHandler, private CompletionHa
   // learned of the volume or of its growth from a map that the router had not adopted yet.
   void handle_volume_error(ClientOperation& operation) {
     BlockRequest request = *operation.request;
-    if (store_.get_map()->find_volume(request.volume.id) == nullptr) {
-      return finish_operation(operation, ENODEV);
+    const MapPointer map = store_.get_map();
+    if (request.volume.cut_version != 0) {
+      const bool has_snapshot =
+          find_cut(map->get_cuts(request.volume.id), request.volume.cut_version) != nullptr;
+      return has_snapshot ? router_.retry(operation) : finish_operation(operation, ENODEV);
     }
+    if (map->find_volume(request.volume.id) == nullptr) return finish_operation(operation, ENODEV);
     request.volume.size = 0;
     if (validate_request(request, store_)) return router_.retry(operation);
     finish_operation(operation, EINVAL);

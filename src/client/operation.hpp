@@ -58,7 +58,8 @@ struct ClientOperation : OperationHook {
     return is_mutation() && request->is_fua ? kIoFua : 0;
   }
   [[nodiscard]] RequestRange get_range() const {
-    return {request->volume.id, offset, length, type};
+    return {make_snapshot_volume_id(request->volume.id, request->volume.cut_version), offset,
+            length, type};
   }
   [[nodiscard]] bool is_bulk() const { return get_request_cost(type, length) > kMaxSmallCost; }
 };

@@ -251,13 +251,19 @@ WriteVersion HomeRequests::get_write_floor(uint32_t base_index, const Replica& r
   return is_void && is_rule_enabled("pool.void_floor_at_loss") ? 0 : floor;
 }
 
-WriteVersion HomeRequests::get_deletion_version(const BlockAddress& address) const {
+WriteVersion HomeRequests::get_deletion_version(const PoolReadRequest& request) const {
+  const BlockAddress address{request.volume_id, request.first_block};
   const uint32_t base_index =
       get_base_index(get_routing_key(address.volume_id, address.block_index));
   const Replica* replica = context_.find_stored_replica(base_index);
   if (replica == nullptr || !is_rule_enabled("pool.report_deletions")) return 0;
-  return std::max(WriteVersion{replica->get_entry(address).version},
-                  get_write_floor(base_index, *replica));
+  const SnapshotCut* cut =
+      find_cut(context_.get_map().get_cuts(address.volume_id), request.cut_version);
+  const BlockEntry entry =
+      cut == nullptr ? replica->get_entry(address)
+                     : find_snapshot_entry(replica->find_resident_extent(get_extent_key(address)),
+                                           address.block_index % kBlocksPerExtent, *cut);
+  return std::max(WriteVersion{entry.version}, get_write_floor(base_index, *replica));
 }
 
 void HomeRequests::append_records(const Write& write, ByteSpan records) {
@@ -388,9 +394,7 @@ Task<> HomeRequests::read_blocks(RequestOrigin origin, PoolReadRequest request) 
       output = store_bytes(output, read.get_block(index).get_bytes());
     }
     if (has_version) {
-      store_value(output, blocks.empty()
-                              ? get_deletion_version({request.volume_id, request.first_block})
-                              : blocks.front().version);
+      store_value(output, blocks.empty() ? get_deletion_version(request) : blocks.front().version);
     }
     context_.metrics.pool_read_bytes += data_count * kBlockSize;
   }

@@ -71,7 +71,7 @@ class HomeRequests {
   // The replica ignores writes up to this version.
   [[nodiscard]] WriteVersion get_write_floor(uint32_t base_index, const Replica& replica) const;
   // For a block that does not exist: the highest version of it that the replica would ignore.
-  [[nodiscard]] WriteVersion get_deletion_version(const BlockAddress& address) const;
+  [[nodiscard]] WriteVersion get_deletion_version(const PoolReadRequest& request) const;
   void append_records(const Write& write, ByteSpan records);
   void append_blocks(uint32_t base_index, const RecordView& record, bool has_damaged_block);
   void append_marker(const Write& write);

@@ -38,8 +38,7 @@ PoolStatus list_snapshot_blocks(const ShardContext& context, const ExtentId& id,
 bool is_valid_read_request(const PoolReadRequest& request) {
   return request.first_block % kBlocksPerExtent + request.block_count <= kBlocksPerExtent &&
          request.base_cut_version <= request.cut_version &&
-         (request.base_cut_version == 0 || (request.flags & kPoolReadBitmapOnly) != 0) &&
-         (request.cut_version == 0 || (request.flags & kPoolReadVersion) == 0);
+         (request.base_cut_version == 0 || (request.flags & kPoolReadBitmapOnly) != 0);
 }
 
 Task<bool> load_read_extent(PageLoader& loader, const ExtentId& id,

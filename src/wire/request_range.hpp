@@ -4,6 +4,7 @@
 #include <compare>
 #include <cstdint>
 
+#include "block/snapshot_cut.hpp"
 #include "wire/io_messages.hpp"
 
 namespace symblock {
@@ -14,7 +15,7 @@ inline constexpr uint32_t kFullGroupSize = 16;
 struct RequestRange {
   static constexpr uint32_t kMaxLength = 16 * kBlockSize;
 
-  VolumeId volume_id = 0;
+  VolumeId volume_id = 0;  // From make_snapshot_volume_id.
   uint64_t offset = 0;
   uint32_t length = 0;
   IoOperation operation{};
@@ -29,7 +30,8 @@ struct RequestRange {
 };
 
 constexpr RequestRange get_request_range(const IoRequest& header) {
-  return {header.volume_id, header.offset, header.length, header.operation};
+  return {make_snapshot_volume_id(header.volume_id, header.cut_version), header.offset,
+          header.length, header.operation};
 }
 
 }  // namespace symblock

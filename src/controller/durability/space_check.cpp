@@ -55,24 +55,32 @@ SpacePlan plan_pool_space(HomeContext& home, const BlockRange& range, bool has_p
 }
 
 SpaceVerdict check_pool_space(HomeContext& home, Request& request) {
-  if (request.space_verdict && *request.space_verdict != SpaceVerdict::kFailed) {
+  const SnapshotCuts cuts = home.shard.cache.get_cuts(request.header.volume_id);
+  if (request.space_verdict && *request.space_verdict != SpaceVerdict::kFailed &&
+      !(has_cut_after(cuts, request.space_check_version) &&
+        is_rule_enabled("repeat_space_check_after_cut"))) {
     return *request.space_verdict;
   }
+  const auto is_shared = [cuts](WriteVersion version) {
+    return is_in_any_snapshot(version, cuts) && is_rule_enabled("shared_block_needs_space");
+  };
   if (home.is_pool_backing_off()) return SpaceVerdict::kPending;
   PoolSpaceRequest check{.volume_id = request.header.volume_id, .first_block = request.first_block};
   if (std::ranges::any_of(home.space.get_accounts(), &SpaceAccount::expects_space)) {
     check.flags = kPoolExpectsSpace;
   }
   for (uint32_t index = 0; index < request.block_count; ++index) {
-    // A dirty block has its space already.
+    // A dirty block has its space already, unless a snapshot keeps that.
     const Slot* slot = home.shard.cache.arena.find({check.volume_id, check.first_block + index});
-    if (slot == nullptr || slot->state != SlotState::kDirty) check.blocks.set(index);
+    if (slot == nullptr || slot->state != SlotState::kDirty || is_shared(slot->version)) {
+      check.blocks.set(index);
+    }
   }
   // So has a logged block. After a takeover, its write may have been acknowledged.
   for (const LogRecord& record : home.cache.get_log()) {
     const BlockRange range = get_range(record.header);
     if (record.header.is_deletion() || !range.is_overlapping(request.get_range()) ||
-        !is_rule_enabled("logged_block_has_space")) {
+        is_shared(record.header.version) || !is_rule_enabled("logged_block_has_space")) {
       continue;
     }
     const uint64_t end_block = std::min(range.get_end_block(), request.get_range().get_end_block());
@@ -95,6 +103,7 @@ SpaceVerdict check_pool_space(HomeContext& home, Request& request) {
   if (home.shard.pool.send_space_check(request.key, check, home.bind_callback(handle_reply))) {
     record_probe("controller.space_checked");
     request.space_verdict = verdict;
+    request.space_check_version = home.shard.get_map().version;
   }
   return SpaceVerdict::kPending;
 }

@@ -50,7 +50,7 @@ BlockView BlockReader::view_slot(Slot& slot) const {
 
 std::optional<BlockView> BlockReader::find_committed_block(const Request& request,
                                                            uint64_t block_index) {
-  if (Slot* slot = home_.shard.cache.arena.find({request.header.volume_id, block_index})) {
+  if (Slot* slot = home_.shard.cache.arena.find({request.get_cached_volume_id(), block_index})) {
     if (request.fetch.state != Fetch::State::kDone) slot->record_use();
     return view_slot(*slot);
   }
@@ -70,7 +70,7 @@ std::optional<BlockView> BlockReader::find_committed_block(const Request& reques
 
 std::optional<BlockView> BlockReader::find_newest_block(const Request& request,
                                                         uint64_t block_index) {
-  LogRecord* record = find_logged_record({request.header.volume_id, block_index});
+  LogRecord* record = find_logged_record({request.get_cached_volume_id(), block_index});
   if (record == nullptr) return find_committed_block(request, block_index);
   if (record->header.is_deletion()) return BlockView{kZeroBlock, get_zero_checksum(), false};
   const auto index = static_cast<ptrdiff_t>(block_index - record->header.first_block);
@@ -84,7 +84,7 @@ void BlockReader::prefetch_blocks(Request& request) {
   uint32_t first_missing = UINT32_MAX;
   uint32_t last_missing = 0;
   for (uint32_t index = 0; index < request.block_count; ++index) {
-    const Slot* slot = arena.find({request.header.volume_id, request.first_block + index});
+    const Slot* slot = arena.find({request.get_cached_volume_id(), request.first_block + index});
     if (is_query || slot == nullptr) {
       first_missing = std::min(first_missing, index);
       last_missing = index;
@@ -104,7 +104,6 @@ bool BlockReader::start_fetch(Request& request, uint64_t first_block, uint32_t b
     first_block = request.first_block;
     block_count = request.block_count;
   }
-  const VolumeId volume_id = request.header.volume_id;
   const uint32_t flags =
       request.header.operation == IoOperation::kQueryAllocation ? kPoolReadBitmapOnly : 0;
   const auto handle_reply = [this, &request](PoolStatus status, ByteSpan body) {
@@ -116,8 +115,13 @@ bool BlockReader::start_fetch(Request& request, uint64_t first_block, uint32_t b
     replica_index = fetch.failure_count;
   }
   if (home_.is_pool_backing_off()) return false;
-  if (!home_.shard.pool.send_read(request.key, {0, volume_id, first_block, block_count, flags},
-                                  home_.bind_pool_callback(handle_reply), replica_index)) {
+  const PoolReadRequest read{.volume_id = request.header.volume_id,
+                             .first_block = first_block,
+                             .block_count = block_count,
+                             .flags = flags,
+                             .cut_version = request.header.cut_version};
+  if (!home_.shard.pool.send_read(request.key, read, home_.bind_pool_callback(handle_reply),
+                                  replica_index)) {
     if (replica_index) ++fetch.failure_count;
     return false;
   }
@@ -128,7 +132,8 @@ bool BlockReader::start_fetch(Request& request, uint64_t first_block, uint32_t b
   fetch.block_count = block_count;
   fetch.valid_blocks = {};
   for (uint32_t index = 0; index < block_count; ++index) {
-    const Slot* slot = home_.shard.cache.arena.find({volume_id, first_block + index});
+    const Slot* slot =
+        home_.shard.cache.arena.find({request.get_cached_volume_id(), first_block + index});
     if (slot == nullptr || slot->state == SlotState::kClean) fetch.valid_blocks.set(index);
   }
   if (is_rule_enabled("miss_awaits_pending_write")) {
@@ -141,7 +146,7 @@ bool BlockReader::start_fetch(Request& request, uint64_t first_block, uint32_t b
 void BlockReader::invalidate_fetch(Request& request, const RecordHeader& header) {
   Fetch& fetch = request.fetch;
   if (!get_range(header).is_overlapping(
-          {request.header.volume_id, fetch.first_block, fetch.block_count}) ||
+          {request.get_cached_volume_id(), fetch.first_block, fetch.block_count}) ||
       !is_rule_enabled("invalidate_fetch")) {
     return;
   }
@@ -207,7 +212,7 @@ void BlockReader::cache_fetched_blocks(const Request& request) {
   const Fetch& fetch = request.fetch;
   for (uint32_t index = 0; index < fetch.block_count && home_.shard.cache.can_allocate(1);
        ++index) {
-    const BlockAddress address{request.header.volume_id, fetch.first_block + index};
+    const BlockAddress address{request.get_cached_volume_id(), fetch.first_block + index};
     if (!fetch.valid_blocks.test(index) || home_.shard.cache.arena.find(address) != nullptr)
       continue;
     if (const auto block = find_committed_block(request, address.block_index)) {

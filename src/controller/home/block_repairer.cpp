@@ -24,6 +24,12 @@ bool is_damaged(const SlotArena& arena, const Slot& slot) {
   return get_integrity(arena, slot) == BlockIntegrity::kChecksumMismatch;
 }
 
+SnapshotCuts get_block_cuts(const ShardContext& shard, const BlockAddress& address) {
+  return is_auxiliary_block(address.block_index) || !is_rule_enabled("repair_snapshot_version")
+             ? SnapshotCuts()
+             : shard.cache.get_cuts(address.volume_id);
+}
+
 }  // namespace
 
 BlockIntegrity BlockRepairer::check_slot(Slot& slot) {
@@ -128,9 +134,12 @@ bool BlockRepairer::ask_pool(const BlockVersion& block, size_t replica_index) {
     handle_report(block, Source::kPool, is_answered ? std::optional(body) : std::nullopt);
   };
   const auto [volume_id, block_index] = block.first;
-  return home_.shard.pool.send_read(get_routing_key(volume_id, block_index),
-                                    {0, volume_id, block_index, 1, kPoolReadVersion},
-                                    home_.bind_callback(handle_pool_reply), replica_index);
+  // A newer version replaces this one only if it does so in the oldest snapshot that has it.
+  const SnapshotCut* cut = find_oldest_cut(block.second, get_block_cuts(home_.shard, block.first));
+  return home_.shard.pool.send_read(
+      get_routing_key(volume_id, block_index),
+      {0, volume_id, block_index, 1, kPoolReadVersion, cut == nullptr ? 0 : cut->cut_version},
+      home_.bind_callback(handle_pool_reply), replica_index);
 }
 
 void BlockRepairer::handle_report(const BlockVersion& block, Source source,
@@ -162,9 +171,11 @@ void BlockRepairer::handle_report(const BlockVersion& block, Source source,
 bool BlockRepairer::has_replacing_record(const BlockVersion& block) const {
   const WriteVersion inherited_version = home_.get_home().get_log().get_inherited_version();
   const BlockRange range{block.first.volume_id, block.first.block_index, 1};
+  const SnapshotCuts cuts = get_block_cuts(home_.shard, block.first);
   return std::ranges::any_of(home_.cache.get_log(), [&](const LogRecord& record) {
     return record.header.version > block.second && record.header.version <= inherited_version &&
-           !record.may_withdraw && get_range(record.header).is_overlapping(range);
+           !record.may_withdraw && get_range(record.header).is_overlapping(range) &&
+           !is_retained(block.second, record.header.version, cuts);
   });
 }
 

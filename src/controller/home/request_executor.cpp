@@ -7,6 +7,7 @@
 #include "controller/home/slice_home.hpp"
 #include "controller/shard_context.hpp"
 #include "map/data_loss.hpp"
+#include "map/snapshot_table.hpp"
 
 namespace symblock {
 namespace {
@@ -38,6 +39,24 @@ bool has_record_before_recovery(HomeContext& home, const ReplicatedLog& log,
   const MapVersion version =
       home.shard.router.find_volume(request.header.volume_id)->recovery_version;
   return log.has_uncommitted_record(request.get_range(), get_first_write_version(version));
+}
+
+// The pool has all of a durable snapshot, so no loss of caches affects it.
+IoStatus check_snapshot_read(const HomeContext& home, const IoRequest& header) {
+  const ClusterMap& map = home.shard.get_map();
+  if (find_cut(map.get_cuts(header.volume_id), header.cut_version) == nullptr) {
+    return IoStatus::kNoVolume;
+  }
+  const BaseSlice& base = home.get_base_slice();
+  if ((is_snapshot_range_lost(base, header.cut_version) ||
+       is_pool_data_lost(base, *map.find_volume(header.volume_id))) &&
+      is_rule_enabled("fail_lost_snapshot_reads")) {
+    return IoStatus::kDataLost;
+  }
+  return is_snapshot_durable(map, header.volume_id, header.cut_version) ||
+                 !is_rule_enabled("read_only_durable_snapshots")
+             ? IoStatus::kOk
+             : IoStatus::kRetry;
 }
 
 }  // namespace
@@ -200,6 +219,9 @@ IoStatus RequestExecutor::check_host_request(Request& request) const {
   request.policy = volume->policy;
   if (header.offset + header.length > volume->size) return IoStatus::kOutOfRange;
   if (request.is_read_only() && !request.is_within_slice(home_.slice)) return IoStatus::kRetry;
+  if (header.cut_version != 0) [[unlikely]] {
+    return check_snapshot_read(home_, header);
+  }
   if (RequestRouter::has_stale_handle(request, *volume)) return IoStatus::kDataLost;
   if (is_range_lost(losses_, volume->ignored_losses) && is_rule_enabled("fail_lost_ranges")) {
     return IoStatus::kDataLost;
@@ -255,8 +277,8 @@ RequestExecutor::Outcome RequestExecutor::try_read(Request& request) {
   uint32_t last_missing = 0;
   for (uint32_t index = 0; index < request.block_count; ++index) {
     if (index + kPrefetchDistance < request.block_count) {
-      prefetch_block(home_.shard.cache.arena,
-                     {request.header.volume_id, request.first_block + index + kPrefetchDistance});
+      prefetch_block(home_.shard.cache.arena, {request.get_cached_volume_id(),
+                                               request.first_block + index + kPrefetchDistance});
     }
     if (const auto block = reader_.find_committed_block(request, request.first_block + index)) {
       // Unlike a data block, a payload block that was never written does not stand for zeros.
@@ -279,7 +301,7 @@ RequestExecutor::Outcome RequestExecutor::try_read(Request& request) {
       continue;
     }
     // The pool may hold a logged record before it commits.
-    if (reader_.find_logged_record({request.header.volume_id, request.first_block + index}) !=
+    if (reader_.find_logged_record({request.get_cached_volume_id(), request.first_block + index}) !=
             nullptr &&
         is_rule_enabled("miss_awaits_pending_write")) {
       record_probe("controller.miss_awaits_write");

@@ -84,6 +84,7 @@ class RequestExecutor {
   // Logs the completion record of a write whose blocks the log has already, and answers it.
   void append_completion(Request& request, bool needs_flush);
   std::optional<Outcome> load_edge_blocks(Request& request, EdgeBlocks& edges);
+  [[nodiscard]] bool is_allocating_trim(const Request& trim, const EdgeBlocks& edges) const;
   Outcome check_edge_block(Request& request);
   Outcome append_request(Request& request);
   // Answers kOk, or kDataLost if `is_failed`, once the volume's logged records have committed.

@@ -218,7 +218,12 @@ RequestExecutor::Outcome RequestExecutor::try_duplicate(Request& request) {
       Slot* slot = home_.shard.cache.arena.find({volume_id, block});
       if (slot != nullptr && slot->state == SlotState::kDirty &&
           reader_.find_logged_record({volume_id, block}) == nullptr) {
-        if (!repairer_.verify_slot(*slot)) return Outcome::kNeedsEvent;
+        // Beside a version of a snapshot, a new one would need pool space. Either a destage or a
+        // new mirror ends the wait.
+        if (!repairer_.verify_slot(*slot) ||
+            is_in_any_snapshot(slot->version, home_.shard.cache.get_cuts(volume_id))) {
+          return Outcome::kNeedsEvent;
+        }
         slots.push_back(slot);
       }
     }
@@ -296,9 +301,18 @@ std::optional<RequestExecutor::Outcome> RequestExecutor::load_edge_blocks(Reques
                      is_missing[0] && is_missing[1] ? request.block_count : 1);
 }
 
+// A block that keeps any data was allocated before, but a snapshot may keep that version.
+bool RequestExecutor::is_allocating_trim(const Request& trim, const EdgeBlocks& edges) const {
+  return !trim.is_aligned() && !home_.shard.cache.get_cuts(trim.header.volume_id).empty() &&
+         !edges.is_emptied_by(trim) && is_rule_enabled("partial_trim_needs_space");
+}
+
 RequestExecutor::Outcome RequestExecutor::check_edge_block(Request& request) {
   EdgeBlocks edges;
-  const auto outcome = load_edge_blocks(request, edges);
+  auto outcome = load_edge_blocks(request, edges);
+  if (!outcome && is_allocating_trim(request, edges) && home_.space.requires_overwrite(1)) {
+    outcome = check_overwrite(request);
+  }
   return outcome ? *outcome : finish_request(request, IoStatus::kOk);
 }
 
@@ -320,13 +334,18 @@ RequestExecutor::Outcome RequestExecutor::append_request(Request& request) {
   if (!request.is_part() && !home_.shard.cut_gate.try_pass(home_, request)) [[unlikely]] {
     return Outcome::kNeedsEvent;
   }
-  if (!is_trim) {
+  const bool needs_space = !is_trim || is_allocating_trim(request, edges);
+  if (needs_space) {
+    // try_write has checked a write, and its coordinator a part.
+    if (is_trim && !request.is_part() && home_.space.requires_overwrite(1)) {
+      if (const auto outcome = check_overwrite(request)) return *outcome;
+    }
     if (const auto outcome = admit_write(request)) return *outcome;
   }
   const auto covered_requests =
       request.is_part() ? std::make_optional<HeldWrites::RequestList>() : order_write(request);
   if (!covered_requests) return Outcome::kHeld;
-  if (!is_trim) charge_write(request);
+  if (needs_space) charge_write(request);
   request.fetch_hook.unlink();
   if (!request.is_part()) {
     ++home_.shard.metrics.host_operation_count;
@@ -336,7 +355,6 @@ RequestExecutor::Outcome RequestExecutor::append_request(Request& request) {
   // A staged part was recorded with its lock.
   if (request.part.write_span == 0) record_write(request, request.get_range());
   RecordHeader record = make_request_header(request, request.block_count);
-  // A block that keeps any data was allocated before, so a trim allocates nothing.
   const bool is_deletion = is_trim && (is_aligned || edges.is_emptied_by(request));
   // If the replicas become unwritable, such a record commits to the caches, so that its volume's
   // later records can too. Its reply then waits for a flush.

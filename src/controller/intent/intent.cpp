@@ -293,6 +293,15 @@ bool Intent::store_payload() {
     if (is_rule_enabled("gate_intents") && !home_.shard.cut_gate.try_pass(home_, *request_)) {
       return false;
     }
+    // Since a cut, its overwrites allocate. It ends as at a takeover, and its host repeats it.
+    if (!space_.overwrite_extents.empty() &&
+        has_cut_after(home_.shard.cache.get_cuts(id.volume_id), id.map_version) &&
+        is_rule_enabled("repeat_intent_after_cut")) {
+      record_probe("controller.intent_undone_at_cut");
+      home_.shard.router.finish_request(*take_request(), IoStatus::kRetry);
+      enter_phase(Phase::kUnlockingParts);
+      return true;
+    }
     const RecordHeader header{.volume_id = id.volume_id,
                               .first_block = make_auxiliary_block(id.anchor_block, kIntentIndex),
                               .session_id = id.session_id,
@@ -351,10 +360,10 @@ bool Intent::run_parts(PartOperation operation, uint32_t length, Phase next_phas
       enter_phase(Phase::kUnlockingAnchor);
       return true;
     }
-    const IoStatus refusal =
-        operation == PartOperation::kCheckEdge ? IoStatus::kDataLost : IoStatus::kNoSpace;
-    if (phase_ < Phase::kStoringPayload && attempt_->status == refusal) {
-      refuse_request(refusal);
+    if (phase_ < Phase::kStoringPayload &&
+        (attempt_->status == IoStatus::kNoSpace ||
+         (operation == PartOperation::kCheckEdge && attempt_->status == IoStatus::kDataLost))) {
+      refuse_request(*attempt_->status);
       return true;
     }
     if (operation == PartOperation::kLockAndApply && attempt_->status == IoStatus::kDataLost) {

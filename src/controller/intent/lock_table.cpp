@@ -56,7 +56,7 @@ void LockTable::release_abandoned_locks(const std::set<VolumeId>& excluded_volum
 const LockValue* LockTable::find_foreign_lock(const Request& request) const {
   if (!is_rule_enabled("wait_for_locks")) return nullptr;
   const BlockRange range{
-      request.header.volume_id, request.first_block,
+      request.get_cached_volume_id(), request.first_block,
       std::min(request.block_count, count_blocks_in_slice(home_.slice, request.key))};
   for (const LockValue& lock : locks_) {
     if (!get_range(lock).is_overlapping(range)) continue;

@@ -8,6 +8,7 @@
 #include "controller/shard_context.hpp"
 #include "map/data_loss.hpp"
 #include "map/pool_replicas.hpp"
+#include "map/snapshot_table.hpp"
 #include "wire/extent_list.hpp"
 
 namespace symblock {
@@ -108,10 +109,16 @@ class VolumeListing final : public Listing {
   [[nodiscard]] bool is_permitted() const {
     const ClusterMap& map = context.get_map();
     const Volume* volume = map.find_volume(request.volume_id);
-    return volume != nullptr && !has_unaccepted_loss(map, *volume) &&
-           !is_opened_before_recovery(*volume, request.open_version) &&
+    return volume != nullptr && is_readable(map, *volume) &&
            context.router.get_access_table().check_request(
                request.session_id, volume->id, is_for_trim(), map.version) == IoStatus::kOk;
+  }
+
+  // A replica lists every extent of a snapshot's lost range.
+  [[nodiscard]] bool is_readable(const ClusterMap& map, const Volume& volume) const {
+    if (request.cut_version != 0) return is_snapshot_durable(map, volume.id, request.cut_version);
+    return !has_unaccepted_loss(map, volume) &&
+           !is_opened_before_recovery(volume, request.open_version);
   }
 
   // A trim may skip an extent only if two disks lack it.
@@ -158,9 +165,11 @@ class ShardListing final : public Listing {
     }
     // These blocks may be destaged after their replica has answered.
     if (is_rule_enabled("list_cache_before_pool")) add_unstored_extents();
-    const PoolListRequest pool_request{.volume_id = request.volume_id,
-                                       .first_extent = extents.get_first_extent(),
-                                       .extent_count = extents.get_extent_count()};
+    const PoolListRequest pool_request{
+        .volume_id = request.volume_id,
+        .first_extent = extents.get_first_extent(),
+        .extent_count = extents.get_extent_count(),
+        .cut_version = is_rule_enabled("list_snapshot_extents") ? request.cut_version : 0};
     // A process that is not admitted yet has none of the homes that the map lists for it.
     return !homes_.empty() && std::ranges::all_of(base_indexes, [&](const auto& entry) {
       return context.pool.send_listing(entry.first, pool_request, entry.second, add_part());
@@ -175,6 +184,7 @@ class ShardListing final : public Listing {
   }
 
   void add_unstored_extents() {
+    if (request.cut_version != 0) return;
     const auto add_range = [this](const BlockRange& range) {
       if (range.volume_id == request.volume_id) {
         extents.add_extent(range.first_block / kBlocksPerExtent);
@@ -206,7 +216,8 @@ class ShardListing final : public Listing {
 
 bool is_well_formed(const IoRequest& request) {
   return request.length != 0 && request.offset % kExtentSize == 0 &&
-         request.offset < kMaxVolumeSize;
+         request.offset < kMaxVolumeSize &&
+         (request.cut_version == 0 || (request.flags & kIoFua) == 0);
 }
 
 template <typename Kind>

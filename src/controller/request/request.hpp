@@ -61,7 +61,8 @@ struct Request {
   PartHeader part;             // The operation is 0 for a host request.
   ByteBuffer payload_storage;
   Fetch fetch;
-  std::shared_ptr<SpaceVerdict> space_verdict;    // Shared with the reply's callback.
+  std::shared_ptr<SpaceVerdict> space_verdict;  // Shared with the reply's callback.
+  MapVersion space_check_version = 0;  // The map version at which the verdict was requested.
   std::unique_ptr<SpaceReservation> reservation;  // Only while it waits for pool or cache space.
   AgeHook age_hook;
   std::unique_ptr<HeldWrite, HeldWriteDeleter> hold;  // Null unless its home holds it.
@@ -85,8 +86,12 @@ struct Request {
     }
     return header.logical_time < other.header.logical_time;
   }
+  // A snapshot counts as another volume, which has no records and no locks.
+  [[nodiscard]] VolumeId get_cached_volume_id() const {
+    return make_snapshot_volume_id(header.volume_id, header.cut_version);
+  }
   [[nodiscard]] BlockRange get_range() const {
-    return {header.volume_id, first_block, block_count};
+    return {get_cached_volume_id(), first_block, block_count};
   }
   [[nodiscard]] IntentId get_intent_id() const {
     return {header.session_id, header.request_id, header.volume_id, part.anchor_block,

@@ -38,6 +38,7 @@ bool is_well_formed(const Request& request) {
   if (header.operation == IoOperation::kRead || header.operation == IoOperation::kQueryAllocation) {
     return request.payload.empty() && header.offset % kExtentSize + header.length <= kExtentSize;
   }
+  if (header.cut_version != 0) return false;
   if (!request.is_part() && !is_within_window(header.request_id, header.watermark)) return false;
   if (header.operation == IoOperation::kTrim) {
     // A part is whole blocks or lies within one.

@@ -5,6 +5,7 @@
 
 #include <atomic>
 #include <csignal>
+#include <thread>
 
 #include "cache/block_range.hpp"
 #include "cache/cache_check.hpp"
@@ -102,6 +103,56 @@ TEST(CacheKillTest, RecoversAWholePrefixThatIncludesEveryAcknowledgedRecord) {
       ASSERT_EQ(cache.is_duplicate(kWriterSession, version), version <= last_version) << version;
     }
     ASSERT_LE(cache.arena.get_used_count(), kBlockCount + 2) << "slots have leaked";
+  }
+  munmap(memory, kRegionSize + kBlockSize);
+}
+
+// Each record is in a map version of its own, which is also a cut, so every version is preserved.
+// The parent's recovery has no map.
+TEST(CacheKillTest, KeepsEveryVersionThatASnapshotNeeds) {
+  constexpr MapVersion kRecordCount = 24;
+  constexpr uint32_t kRecordBlockCount = 8;
+  const auto is_trim = [](MapVersion version) { return version % 4 == 0; };
+  void* memory = mmap(nullptr, kRegionSize + kBlockSize, PROT_READ | PROT_WRITE,
+                      MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  ASSERT_NE(memory, MAP_FAILED);
+  const MutableByteSpan region(static_cast<std::byte*>(memory) + kBlockSize, kRegionSize);
+  const auto write_records = [&](std::atomic<MapVersion>& committed_version) {
+    ShardCache cache(region);
+    for (MapVersion version = 2; version <= kRecordCount; ++version) {
+      cache.volume_cuts[kVolume].push_back({version, version});
+    }
+    CachedSlice slice(cache, 0, UINT64_MAX);
+    for (MapVersion version = 1; version <= kRecordCount; committed_version = version++) {
+      commit_write(slice, {.version = get_first_write_version(version),
+                           .block_count = kRecordBlockCount,
+                           .flags = is_trim(version) ? kRecordDeletes : 0});
+    }
+  };
+  for (MapVersion round = 0; round < 200; ++round) {
+    std::ranges::fill(region, std::byte{0});
+    auto& committed_version = *new (memory) std::atomic<MapVersion>(0);
+    const pid_t writer = fork();
+    ASSERT_GE(writer, 0);
+    if (writer == 0) {
+      write_records(committed_version);
+      _exit(0);
+    }
+    while (committed_version <= round % 8) std::this_thread::yield();
+    kill(writer, SIGKILL);
+    waitpid(writer, nullptr, 0);
+
+    ShardCache cache(region);
+    const auto slices = CachedSlice::recover_slices(cache);
+    for (MapVersion version = 1; version <= committed_version; ++version) {
+      for (uint64_t block = 0; block < kRecordBlockCount; ++block) {
+        const Slot* slot =
+            slices.at(0)->find_slot({kVolume, block}, get_first_write_version(version));
+        ASSERT_EQ(slot == nullptr, is_trim(version)) << version;
+        if (slot == nullptr || version == committed_version) continue;
+        ASSERT_EQ(slot->state, SlotState::kPreserved);
+      }
+    }
   }
   munmap(memory, kRegionSize + kBlockSize);
 }

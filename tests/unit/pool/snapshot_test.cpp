@@ -270,8 +270,7 @@ TEST_F(PoolSnapshots, MalformedSnapshotReadClosesTheChannel) {
   home->adopt_map();
   for (const PoolReadRequest& request :
        {PoolReadRequest{0, TestHome::kVolume, 0, 1, kPoolReadBitmapOnly, older, newer},
-        PoolReadRequest{0, TestHome::kVolume, 0, 1, 0, newer, older},
-        PoolReadRequest{0, TestHome::kVolume, 0, 1, kPoolReadVersion, newer}}) {
+        PoolReadRequest{0, TestHome::kVolume, 0, 1, 0, newer, older}}) {
     ByteVector body;
     append_value(body, request);
     const Timestamp start_time = cluster->get_world().get_time();

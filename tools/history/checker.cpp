@@ -11,6 +11,7 @@
 
 #include "history/check_state.hpp"
 #include "history/register_checker.hpp"
+#include "history/snapshot_reads.hpp"
 
 namespace symblock::history {
 namespace {
@@ -33,6 +34,9 @@ class Checker {
     for (OperationIndex index = 0; index < count; ++index) resolve_read(index);
     for (OperationIndex index = 0; index < count; ++index) add_write(index);
     for (OperationIndex index = 0; index < count; ++index) add_read(index);
+    for (const auto& contents : merge_snapshot_reads(state_, snapshot_parts_)) {
+      check_snapshot_contents(contents);
+    }
     for (auto& [id, volume] : volumes_) check_registers(state_, std::move(volume.accesses));
     for (OperationIndex index = 0; index < count; ++index) check_response(index);
     return state_.take_violations();
@@ -155,6 +159,9 @@ class Checker {
     if (parts_.empty()) return;
     VolumeAccesses& volume = volumes_[state_.get_operation(index).volume_id];
     volume.accesses.insert(volume.accesses.end(), parts_.begin(), parts_.end());
+    if (state_.get_operation(index).is_snapshot_read()) {
+      snapshot_parts_.insert(snapshot_parts_.end(), parts_.begin(), parts_.end());
+    }
     for (size_t first = 0; first + 1 < parts_.size();) {
       const uint64_t block_begin = (parts_[first].end - 1) / kBlockSize * kBlockSize;
       const uint64_t block_end = block_begin + kBlockSize;
@@ -182,7 +189,7 @@ class Checker {
       snapshot_time = std::max(snapshot_time, write.invocation_time);
       for (const Access& other : parts) {
         if (other.source != part.source && has_overlap(write, other)) {
-          check_overwrite(part, other, volume.trims);
+          check_overwrite(part, other, volume.trims, ViolationKind::kTornBlock);
         }
       }
     }
@@ -193,9 +200,28 @@ class Checker {
     }
   }
 
+  // `parts` are ascending, and of one volume of a snapshot. Only a loss may tear a write.
+  void check_snapshot_contents(std::span<const Access> parts) {
+    for (const Access& part : parts) {
+      if (part.source == kNoOperation) continue;
+      const RecordedOperation& write = state_.get_operation(part.source);
+      const OperationIndex loss = state_.get_durability().find_next_loss(write);
+      if (loss != kNoOperation && state_.get_operation(loss).invocation_time <=
+                                      state_.get_operation(part.operation).response_time) {
+        continue;
+      }
+      for (auto other = std::ranges::upper_bound(parts, write.offset, {}, &Access::end);
+           other != parts.end() && has_overlap(write, *other); ++other) {
+        if (other->source == part.source) continue;
+        check_overwrite(part, *other, volumes_[write.volume_id].trims,
+                        ViolationKind::kPartialWrite);
+      }
+    }
+  }
+
   // The write that `part` saw also covered `other`, so what `other` saw must have replaced it.
   void check_overwrite(const Access& part, const Access& other,
-                       std::span<const OperationIndex> trims) {
+                       std::span<const OperationIndex> trims, ViolationKind kind) {
     const EventTime write_time = state_.get_operation(part.source).invocation_time;
     const EventTime response_time = state_.get_operation(part.operation).response_time;
     const auto may_follow = [&](OperationIndex index) {
@@ -206,12 +232,12 @@ class Checker {
     };
     if (other.source == kNoOperation ? !std::ranges::any_of(trims, may_follow)
                                      : state_.get_deadline(other.source).time < write_time) {
-      state_.report(ViolationKind::kTornBlock,
+      state_.report(kind,
                     fmt::format("#{} saw a write at offset {} and older data at offset {}",
                                 part.operation, part.begin, other.begin),
                     {other.source, part.source, part.operation});
     } else if (other.source != kNoOperation) {
-      state_.add_order(part.source, other.source, part.operation, ViolationKind::kTornBlock);
+      state_.add_order(part.source, other.source, part.operation, kind);
     }
   }
 
@@ -234,19 +260,24 @@ class Checker {
   std::map<SessionId, OperationIndex> closes_;  // The first that returned.
   std::map<VolumeId, VolumeAccesses> volumes_;
   std::vector<Access> parts_;
+  std::vector<Access> snapshot_parts_;  // Of all reads of snapshots.
 };
 
 }  // namespace
 
 std::vector<Violation> check_history(const History& history, const CheckOptions& options) {
+  if (std::ranges::any_of(history.get_operations(), &RecordedOperation::is_snapshot_read)) {
+    const History moved_history = move_snapshot_reads(history);
+    return Checker(moved_history, options).find_violations();
+  }
   return Checker(history, options).find_violations();
 }
 
 std::string_view get_violation_name(ViolationKind kind) {
-  static constexpr std::array kNames{"invalid_history",  "corrupt_data",   "invented_data",
-                                     "stale_read",       "repeated_write", "partial_write",
-                                     "torn_block",       "write_order",    "write_after_close",
-                                     "unexpected_error", "no_response",    "lost_write"};
+  static constexpr std::array kNames{
+      "invalid_history", "corrupt_data", "invented_data",   "stale_read",        "repeated_write",
+      "partial_write",   "torn_block",   "write_order",     "write_after_close", "unexpected_error",
+      "no_response",     "lost_write",   "changed_snapshot"};
   return kNames.at(static_cast<size_t>(kind));
 }
 

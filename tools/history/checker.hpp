@@ -23,7 +23,8 @@ enum class ViolationKind : uint8_t {
   kWriteAfterClose,  // A write took effect after the close of its session had returned.
   kUnexpectedError,
   kNoResponse,
-  kLostWrite,  // After a loss, a read saw a value that a durable write had replaced.
+  kLostWrite,        // After a loss, a read saw a value that a durable write had replaced.
+  kChangedSnapshot,  // Two reads of one sector of a snapshot differ.
 };
 
 struct Violation {
@@ -40,7 +41,8 @@ struct CheckOptions {
   size_t max_violation_count = 20;
 };
 
-// A single read is a snapshot of each 4 KiB block, but not of its whole range.
+// A single read is a snapshot of each 4 KiB block, but not of its whole range. All reads of a
+// snapshot must show one instant during its creation, and each write wholly or not at all.
 std::vector<Violation> check_history(const History& history, const CheckOptions& options = {});
 
 // Returns a name such as "stale_read".

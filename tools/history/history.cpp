@@ -16,8 +16,12 @@ std::string describe_request(const RecordedOperation& operation) {
   if (operation.kind == OperationKind::kFlush) {
     return fmt::format("flush of volume {}", operation.volume_id);
   }
+  if (operation.kind == OperationKind::kCreateSnapshot) {
+    return fmt::format("creation of snapshot {}", operation.write_id);
+  }
   std::string name = operation.kind == OperationKind::kRead ? "read" : "trim";
   if (operation.kind == OperationKind::kWrite) name = describe_contents(operation.write_id);
+  if (operation.is_snapshot_read()) name = fmt::format("read of snapshot {}", operation.write_id);
   if (operation.kind == OperationKind::kCacheLoss) name = "accepted cache loss";
   if (operation.kind == OperationKind::kPoolLoss) name = "accepted pool loss";
   return fmt::format("{} of volume {} offset {} length {}", name, operation.volume_id,

@@ -30,6 +30,8 @@ enum class OperationKind : uint8_t {
   // range stays atomic outside it.
   kCacheLoss = 6,
   kPoolLoss = 7,  // The same with any earlier value, or zeros.
+  // Of a group of volumes, at one instant. Has no volume and no range.
+  kCreateSnapshot = 8,
 };
 
 enum class Outcome : uint8_t {
@@ -49,12 +51,16 @@ struct RecordedOperation {
   VolumeId volume_id = 0;
   uint64_t offset = 0;
   SessionId session_id = 0;
-  WriteId write_id = 0;  // Writes only.
+  // Names a write or a new snapshot. In a read it names the snapshot, or is 0 for the volume.
+  WriteId write_id = 0;
   EventTime invocation_time = 0;
   EventTime response_time = kNever;
 
   [[nodiscard]] bool is_modification() const {
     return kind == OperationKind::kWrite || kind == OperationKind::kTrim;
+  }
+  [[nodiscard]] bool is_snapshot_read() const {
+    return kind == OperationKind::kRead && write_id != 0;
   }
   [[nodiscard]] bool is_loss() const {
     return kind == OperationKind::kCacheLoss || kind == OperationKind::kPoolLoss;

@@ -15,7 +15,8 @@ struct FileHeader {
 };
 
 bool is_valid(const RecordedOperation& operation) {
-  return operation.kind >= OperationKind::kRead && operation.kind <= OperationKind::kPoolLoss &&
+  return operation.kind >= OperationKind::kRead &&
+         operation.kind <= OperationKind::kCreateSnapshot &&
          operation.outcome <= Outcome::kRejected && operation.offset % kSectorSize == 0 &&
          operation.length % kSectorSize == 0 && operation.offset <= kMaxVolumeSize &&
          operation.invocation_time <= operation.response_time;

@@ -12,6 +12,7 @@
 #include "map/map_check.hpp"
 #include "map/map_health.hpp"
 #include "map/pool_placement.hpp"
+#include "map/snapshot_table.hpp"
 
 namespace symblock::simulation {
 namespace {
@@ -50,13 +51,17 @@ bool has_sole_replica_mark(const ClusterMap& previous, const ClusterMap& map, si
          base.destroyed_replica_count + found_count;
 }
 
-// Whether each block of `request` was written before it, and no trim or loss can have followed.
+// Whether each block of `request` was written before it, and no trim, loss or snapshot can have
+// followed.
 bool is_overwrite(const history::History& history, const HostRequest& request) {
   return std::ranges::all_of(
       get_touched_blocks(request.offset, request.length), [&](uint64_t block) {
         history::EventTime write_time = 0;
         history::EventTime deletion_time = 0;
         for (const RecordedOperation& operation : history.get_operations()) {
+          if (operation.kind == OperationKind::kCreateSnapshot) {
+            deletion_time = std::max(deletion_time, operation.response_time);
+          }
           if (operation.volume_id != request.volume.id || operation.kind == OperationKind::kRead ||
               !std::ranges::binary_search(get_touched_blocks(operation.offset, operation.length),
                                           block)) {
@@ -93,6 +98,7 @@ void PromiseChecker::add_map(const MapPointer& map) {
   check_pool_losses(*map);
   if (map->version == 1) return;
   const ClusterMap& previous = *maps_[map->version - 2];
+  check_removed_snapshots(previous, *map);
   if (previous.volumes == map->volumes) return;
   for (const auto& [id, volume] : *previous.volumes) {
     const Volume* successor = map->find_volume(id);
@@ -101,6 +107,51 @@ void PromiseChecker::add_map(const MapPointer& map) {
       record_accepted_loss(previous, volume);
     }
   }
+}
+
+// Without a deletion, only a loss of caches removes a closed snapshot, and none that is durable.
+void PromiseChecker::check_removed_snapshots(const ClusterMap& previous, const ClusterMap& map) {
+  for (const auto& [volume_id, cuts] : *previous.volume_cuts) {
+    for (const SnapshotCut& cut : cuts) {
+      if (cut.close_version == kOpenCloseVersion || deleted_volumes_.contains(volume_id) ||
+          find_cut(map.get_cuts(volume_id), cut.cut_version) != nullptr ||
+          deleted_snapshots_.contains({volume_id, cut.cut_version})) {
+        continue;
+      }
+      record_probe("simulation.snapshot_lost");
+      if (map.newest_losses.cache != map.version ||
+          is_snapshot_durable(previous, volume_id, cut.cut_version)) {
+        environment_.report_failure("lost snapshot: version {} removes the cut {} of volume {}",
+                                    map.version, cut.cut_version, volume_id);
+      }
+    }
+  }
+}
+
+// The ID is that of the operation, counted from 1.
+history::WriteId PromiseChecker::begin_snapshot_creation() {
+  const history::WriteId id = history_.get_operations().size() + 1;
+  history_.add_operation(
+      {.kind = OperationKind::kCreateSnapshot, .write_id = id, .invocation_time = ++event_time_});
+  spdlog::info("invoke {}", history_.describe_operation(id - 1));
+  return id;
+}
+
+void PromiseChecker::end_snapshot_creation(history::WriteId snapshot_id) {
+  history_.complete_operation(snapshot_id - 1, ++event_time_, Outcome::kOk, 0);
+  spdlog::info("complete {}", history_.describe_operation(snapshot_id - 1));
+}
+
+// No loss of caches and no acceptance affects a durable snapshot.
+bool PromiseChecker::is_snapshot_error_justified(const HostRequest& request) const {
+  const MapPointer map = get_map();
+  const VolumeHandle& handle = request.volume;
+  if (request.error == ENODEV) return !is_snapshot_durable(*map, handle.id, handle.cut_version);
+  return std::ranges::any_of(get_touched_blocks(request.offset, request.length), [&](auto block) {
+    return damaged_blocks_.contains({handle.id, block}) ||
+           is_snapshot_range_lost(map->get_base_slice(get_routing_key(handle.id, block)),
+                                  handle.cut_version);
+  });
 }
 
 // Only the modified blocks of the lost ranges matter. All others stay linearizable.
@@ -226,6 +277,7 @@ void PromiseChecker::begin_request(HostRequest& request) {
                               .volume_id = request.volume.id,
                               .offset = request.offset,
                               .session_id = request.session_id,
+                              .write_id = request.snapshot_id,
                               .invocation_time = request.invocation_time};
   // Until its host knows of an acceptance, a write may start at a home that does not know either.
   // The acceptance then interrupts it like a write that was invoked just before.
@@ -256,7 +308,7 @@ void PromiseChecker::end_request(const HostRequest& request) {
                                 request.error, request.volume.id, request.offset, request.length);
   }
   if (const Volume* volume = maps_[request.host_map_version - 1]->find_volume(request.volume.id);
-      request.error == 0 && volume != nullptr &&
+      request.error == 0 && volume != nullptr && request.snapshot_id == 0 &&
       request.volume.open_version < volume->recovery_version) {
     environment_.report_failure(
         "hidden loss: a handle of version {} was served, although version {} accepted a loss of "
@@ -338,6 +390,7 @@ void PromiseChecker::record_unallocated_blocks(const HostRequest& request) {
                               .volume_id = request.volume.id,
                               .offset = block_index * kBlockSize,
                               .session_id = request.session_id,
+                              .write_id = request.snapshot_id,
                               .invocation_time = request.invocation_time,
                               .response_time = event_time_},
                              {&zeros, 1});
@@ -347,6 +400,15 @@ void PromiseChecker::record_unallocated_blocks(const HostRequest& request) {
 }
 
 bool PromiseChecker::is_error_justified(const HostRequest& request) const {
+  if (request.snapshot_id != 0 && (request.error == ENODEV || request.error == EIO)) {
+    return is_snapshot_error_justified(request);
+  }
+  // A trim of part of a block writes that block.
+  const bool is_partial_trim =
+      request.type == RequestType::kTrim && (request.offset | request.length) % kBlockSize != 0;
+  const auto has_snapshot = [&](const MapPointer& map) {
+    return !map->get_cuts(request.volume.id).empty();
+  };
   switch (request.error) {
     case ENODEV:
       return deleted_volumes_.contains(request.volume.id);
@@ -358,12 +420,13 @@ bool PromiseChecker::is_error_justified(const HostRequest& request) const {
       return closed_sessions_.contains(request.session_id);
     case ENOSPC:
       if (environment_.options.may_fill_file_system) {
-        // A trim of part of a block writes that block.
         return request.type == RequestType::kWrite || request.type == RequestType::kFlush ||
-               (request.type == RequestType::kTrim &&
-                (request.offset | request.length) % kBlockSize != 0);
+               is_partial_trim;
       }
-      return environment_.options.may_fill_pool && request.type == RequestType::kWrite &&
+      return environment_.options.may_fill_pool &&
+             (request.type == RequestType::kWrite ||
+              (is_partial_trim &&
+               std::ranges::any_of(get_maps_since(request.host_map_version), has_snapshot))) &&
              !is_overwrite(history_, request);
     case EIO:
       return is_io_error_justified(request);

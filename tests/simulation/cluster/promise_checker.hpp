@@ -21,6 +21,7 @@ struct HostRequest : BlockRequest {
   bool may_be_denied = false;       // Whether the host may lack a grant for it.
   bool has_ended_writer = false;    // ECANCELED is a correct answer.
   std::function<void(const HostRequest&)> callback;
+  history::WriteId snapshot_id = 0;  // From begin_snapshot_creation, if it reads a snapshot.
 
   history::EventTime invocation_time = 0;
   MapVersion policy_version = 0;  // The oldest map version whose policy may apply to it.
@@ -63,6 +64,12 @@ class PromiseChecker {
   void begin_policy_change(VolumeId volume_id);
   void end_policy_change(VolumeId volume_id);
   void begin_volume_deletion(VolumeId volume_id) { deleted_volumes_.insert(volume_id); }
+  // Returns the snapshot's ID in the history.
+  history::WriteId begin_snapshot_creation();
+  void end_snapshot_creation(history::WriteId snapshot_id);
+  void begin_snapshot_deletion(VolumeId volume_id, MapVersion cut_version) {
+    deleted_snapshots_.emplace(volume_id, cut_version);
+  }
   // For a script that removes stored data of the base slice of `key` without destroying a disk.
   void allow_pool_loss(RoutingKey key) { damaged_bases_.insert(get_map()->get_base_index(key)); }
   // For a script whose losses must not change the block, although it is in their range.
@@ -91,6 +98,8 @@ class PromiseChecker {
   [[nodiscard]] bool was_volume_lost(VolumeId volume_id, MapVersion first_version) const;
   [[nodiscard]] std::set<WritePolicy> list_policies(const HostRequest& request) const;
   void record_durability(const HostRequest& request);
+  void check_removed_snapshots(const ClusterMap& previous, const ClusterMap& map);
+  [[nodiscard]] bool is_snapshot_error_justified(const HostRequest& request) const;
   void check_cache_losses(const ClusterMap& map);
   void check_pool_losses(const ClusterMap& map);
   [[nodiscard]] size_t count_destroyed(const Incarnations& incarnations) const;
@@ -122,6 +131,7 @@ class PromiseChecker {
   std::map<VolumeId, PolicyChange> policy_changes_;
   std::set<SessionId> closed_sessions_;
   std::set<VolumeId> deleted_volumes_;
+  std::set<std::pair<VolumeId, MapVersion>> deleted_snapshots_;
   std::map<VolumeId, history::EventTime> acceptance_times_;  // Of the newest accepted loss.
 };
 

@@ -5,6 +5,7 @@
 #include "base/test_hooks.hpp"
 #include "block/storage_limits.hpp"
 #include "simulation/cluster/fault_injector.hpp"
+#include "simulation/cluster/snapshot_workload.hpp"
 
 namespace symblock::simulation {
 namespace {
@@ -81,11 +82,14 @@ ClusterOptions draw_cluster_options(uint64_t seed) {
   options.marks_final_state = seed % 13 != 0;
   options.has_unequal_disks = seed % 7 < 2;
   options.datagrams = draw_datagram_options(random);
-  if (seed >= kFirstIsolatedFaultSeed) {
+  options.has_snapshots = seed >= kFirstSnapshotSeed;
+  if (options.has_snapshots) options.disk_size *= 2;
+  if (seed % kFirstSnapshotSeed >= kFirstIsolatedFaultSeed) {
     // Thresholds that follow the noise drain healthy nodes on purpose.
     options.control.slow_drain = make_control_options().slow_drain;
   }
-  if (seed >= kFirstPrefilledPoolSeed) options.disk_size = 2 * kMinPoolShardCapacity;
+  if (seed % kFirstSnapshotSeed >= kFirstPrefilledPoolSeed)
+    options.disk_size = 2 * kMinPoolShardCapacity;
   return options;
 }
 
@@ -96,16 +100,24 @@ bool has_request_memory(const SimulatedNode& node) {
          });
 }
 
-void check_final_state(SimulatedCluster& cluster, RandomWorkload& workload, FaultInjector& faults) {
+void check_final_state(SimulatedCluster& cluster, RandomWorkload& workload, FaultInjector& faults,
+                       std::optional<SnapshotWorkload>& snapshots) {
   faults.recover_cluster();
+  if (snapshots) snapshots->stop();
   workload.set_paused(true);
   cluster.poll_until("the policy change completes", [&] { return !workload.is_changing_policy(); });
   cluster.wait_for_requests();
   for (const Volume& volume : workload.get_volumes()) cluster.read_back(volume);
   Random& random = cluster.get_world().get_random();
+  if (snapshots && random.draw_chance(0.7)) snapshots->read_back();
   if (random.draw_chance(0.5)) cluster.wait_for_destage();
   if (random.draw_chance(0.5)) {
     faults.stop_and_power_cycle();
+    for (const Volume& volume : workload.get_volumes()) cluster.read_back(volume);
+  }
+  if (snapshots) {
+    snapshots->read_back();
+    snapshots->delete_snapshots();
     for (const Volume& volume : workload.get_volumes()) cluster.read_back(volume);
   }
   if (random.draw_chance(0.3)) cluster.wait_for_quiescence(/*has_workload=*/false);
@@ -132,24 +144,27 @@ void run_simulation(SimulatedCluster& cluster, bool has_faults) {
   cluster.start_all();
   RandomWorkload workload(cluster);
   FaultInjector faults(cluster, workload);
+  std::optional<SnapshotWorkload> snapshots;
+  if (options.has_snapshots) snapshots.emplace(cluster, workload);
+  const uint64_t fault_seed = options.seed % kFirstSnapshotSeed;
   // Single faults presuppose two copies. Overlapping ones may also hit a cluster that is starting.
   const bool are_faults_single = random.draw_chance(0.2);
   if (are_faults_single || random.draw_chance(0.9)) cluster.wait_for_redundancy();
   if (!has_faults) {
     cluster.run_for(1s);
-  } else if (options.seed >= kFirstPrefilledPoolSeed) {
+  } else if (fault_seed >= kFirstPrefilledPoolSeed) {
     faults.prefill_pool(random.draw_between(60, 85) / 100.0);
     faults.run_isolated_faults(random.draw_between(2, 5));
-  } else if (options.seed >= kFirstShutdownSeed) {
+  } else if (fault_seed >= kFirstShutdownSeed) {
     faults.run_shutdowns(random.draw_between(1, 3));
-  } else if (options.seed >= kFirstIsolatedFaultSeed) {
+  } else if (fault_seed >= kFirstIsolatedFaultSeed) {
     faults.run_isolated_faults(random.draw_between(3, 8));
   } else if (are_faults_single) {
     faults.run_single_faults(random.draw_between(3, 10));
   } else {
     faults.run_overlapping_faults(random.draw_between(8, 40));
   }
-  check_final_state(cluster, workload, faults);
+  check_final_state(cluster, workload, faults, snapshots);
 }
 
 }  // namespace

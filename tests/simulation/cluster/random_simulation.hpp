@@ -13,6 +13,8 @@ namespace symblock::simulation {
 inline constexpr uint64_t kFirstIsolatedFaultSeed = 1'000'000'000;
 inline constexpr uint64_t kFirstShutdownSeed = 2'000'000'000;
 inline constexpr uint64_t kFirstPrefilledPoolSeed = 3'000'000'000;
+// The four ranges repeat from here on, with snapshots.
+inline constexpr uint64_t kFirstSnapshotSeed = 4'000'000'000;
 
 struct SeedOptions {
   uint64_t seed = 1;

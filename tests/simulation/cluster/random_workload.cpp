@@ -30,7 +30,8 @@ RandomWorkload::RandomWorkload(SimulatedCluster& cluster)
 
 // Small enough that the written blocks never fill the pool.
 uint64_t RandomWorkload::draw_cold_radius() {
-  const uint64_t disk_size = cluster_.get_environment().options.disk_size;
+  const ClusterOptions& options = cluster_.get_environment().options;
+  const uint64_t disk_size = options.disk_size / (options.has_snapshots ? 4 : 1);
   if (disk_size <= kMinPoolShardCapacity) return random_.draw_logarithmic(8U, 24U);
   return random_.draw_logarithmic(8U, disk_size < 2 * kMinPoolShardCapacity ? 80U : 127U);
 }
@@ -186,12 +187,14 @@ void RandomWorkload::replace_volume() {
   if (is_changing_policy_ || std::exchange(is_replacing_volume_, true)) return;
   const size_t index = random_.draw_below(volumes_.size());
   cluster_.get_checker().begin_volume_deletion(volumes_[index].id);
-  cluster_.submit_admin_request(
-      {.operation = AdminOperation::kDeleteVolumes, .names = {volumes_[index].name}},
-      [this, index](const Result<AdminReply>& reply) {
-        if (reply) return create_replacement(index);
-        cluster_.get_environment().report_failure("deletion failed: {}", reply.error().message);
-      });
+  cluster_.submit_admin_request({.operation = AdminOperation::kDeleteVolumes,
+                                 .names = {volumes_[index].name},
+                                 .includes_snapshots = true},
+                                [this, index](const Result<AdminReply>& reply) {
+                                  if (reply) return create_replacement(index);
+                                  cluster_.get_environment().report_failure("deletion failed: {}",
+                                                                            reply.error().message);
+                                });
 }
 
 void RandomWorkload::create_replacement(size_t volume_index) {

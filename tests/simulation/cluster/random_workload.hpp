@@ -11,6 +11,11 @@ namespace symblock::simulation {
 
 class RandomWorkload {
  public:
+  struct Range {
+    uint64_t offset = 0;
+    uint64_t length = 0;
+  };
+
   // Creates the volumes and starts to submit requests. The world must not run after its
   // destruction.
   explicit RandomWorkload(SimulatedCluster& cluster);
@@ -18,9 +23,13 @@ class RandomWorkload {
   // Submits several requests within the next few round trips, so that a fault finds them in flight.
   // Sometimes also changes a volume's policy, or makes one idle.
   void submit_burst();
+  // As submit_burst, with only the requests.
+  void schedule_requests();
+  Range draw_range(RequestType type, const Volume& volume);
   // Returns the routing keys of a range such as the requests have.
   std::set<RoutingKey> draw_keys();
   void set_paused(bool is_paused) { is_paused_ = is_paused; }
+  [[nodiscard]] bool is_paused() const { return is_paused_; }
   // In the background, deletes a volume that is in use and creates another with its name.
   void replace_volume();
   [[nodiscard]] bool is_replacing_volume() const { return is_replacing_volume_; }
@@ -28,19 +37,12 @@ class RandomWorkload {
   [[nodiscard]] const std::vector<Volume>& get_volumes() const { return volumes_; }
 
  private:
-  struct Range {
-    uint64_t offset = 0;
-    uint64_t length = 0;
-  };
-
   void schedule_next_request();
-  void schedule_requests();
   void submit_random_request();
   void schedule_hot_requests(const Volume& volume);
   void submit_request(RequestType type, const Volume& volume, Range range);
   void submit_follow_up(const Volume& volume, const HostRequest& request);
   RequestType draw_type();
-  Range draw_range(RequestType type, const Volume& volume);
   uint64_t draw_cold_radius();
   WritePolicy draw_policy();
   void change_policy();

@@ -176,7 +176,8 @@ void SimulatedCluster::wait_for_quiescence(bool has_workload) {
   // So do the dirty marks.
   const auto is_caused_by_workload = [has_workload](const ClusterMap& previous,
                                                     const ClusterMap& next) {
-    return has_workload && previous.volumes != next.volumes &&
+    return has_workload &&
+           (previous.volumes != next.volumes || previous.snapshots != next.snapshots) &&
            previous.base_slices == next.base_slices && previous.nodes == next.nodes &&
            previous.sessions == next.sessions;
   };
@@ -274,17 +275,26 @@ void SimulatedCluster::refresh_host_maps() {
   });
 }
 
-void SimulatedCluster::read_back(const Volume& volume) {
-  SimulatedHost& host = get_world().get_random().draw_element(hosts_);
-  open_volume(host, volume);
-  const std::set<uint64_t> blocks = checker_.list_written_blocks(volume.id);
+std::vector<std::pair<uint64_t, uint64_t>> SimulatedCluster::list_written_ranges(
+    VolumeId volume_id) const {
+  std::vector<std::pair<uint64_t, uint64_t>> ranges;
+  const std::set<uint64_t> blocks = checker_.list_written_blocks(volume_id);
   const uint32_t max_block_count = environment_.options.get_max_write_block_count();
   for (auto first = blocks.begin(); first != blocks.end();) {
     uint64_t block_count = 1;
     while (block_count < max_block_count && blocks.contains(*first + block_count)) ++block_count;
-    host.submit(
-        make_request(RequestType::kRead, volume, *first * kBlockSize, block_count * kBlockSize));
+    ranges.emplace_back(*first, block_count);
     first = blocks.lower_bound(*first + block_count);
+  }
+  return ranges;
+}
+
+void SimulatedCluster::read_back(const Volume& volume) {
+  SimulatedHost& host = get_world().get_random().draw_element(hosts_);
+  open_volume(host, volume);
+  for (const auto& [first_block, block_count] : list_written_ranges(volume.id)) {
+    host.submit(make_request(RequestType::kRead, volume, first_block * kBlockSize,
+                             block_count * kBlockSize));
   }
   wait_for_requests();
 }

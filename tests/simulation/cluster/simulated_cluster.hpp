@@ -16,6 +16,19 @@
 
 namespace symblock::simulation {
 
+// One volume's part of a group snapshot.
+struct SnapshotHandle {
+  Volume volume;
+  std::string name;
+  SnapshotId id = 0;
+  MapVersion cut_version = 0;
+  history::WriteId history_id = 0;
+
+  [[nodiscard]] AdminRequest make_command(AdminOperation operation) const;
+  [[nodiscard]] RequestPointer make_request(RequestType type, uint64_t offset,
+                                            uint64_t length) const;
+};
+
 class SimulatedCluster {
  public:
   explicit SimulatedCluster(const ClusterOptions& options, TraceLevel trace_level = {});
@@ -81,7 +94,23 @@ class SimulatedCluster {
   // Throws unless the history keeps the promises.
   void check_history();
 
+  // `name` is unique in the cluster. `callback` gets the snapshots that exist at the reply.
+  using SnapshotCallback = std::function<void(const std::vector<SnapshotHandle>&)>;
+  void submit_snapshot_creation(const std::vector<Volume>& volumes, const std::string& name,
+                                SnapshotCallback callback);
+  SnapshotHandle create_snapshot(const Volume& volume);
+  void delete_snapshot(const SnapshotHandle& snapshot);
+  // Whether the snapshot is durable in the map of `host`. Otherwise that may fetch the map.
+  bool open_snapshot(SimulatedHost& host, const SnapshotHandle& snapshot) const;
+  // Reads every block that has been written to the volume, if `host` can open the snapshot.
+  void submit_snapshot_reads(SimulatedHost& host, const SnapshotHandle& snapshot);
+  // Makes the snapshot durable, and waits for those reads.
+  void read_back(const SnapshotHandle& snapshot);
+  void wait_for_snapshot_space();
+
  private:
+  // Returns the first block and the block count of requests that cover every written block.
+  std::vector<std::pair<uint64_t, uint64_t>> list_written_ranges(VolumeId volume_id) const;
   void add_node(NodeRole role, uint32_t index);
   void handle_commit(MapHead head, ByteSpan delta);
   void throw_if_failed() const;

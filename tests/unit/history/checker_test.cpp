@@ -207,8 +207,9 @@ History simulate_volume(uint64_t seed, bool is_faulty) {
     if (random() % 6 >= pending.size()) {
       const uint64_t first = random() % kSectorCount;
       const auto kind = static_cast<OperationKind>(1 + (random() % 5 / 2));
-      const RecordedOperation operation = make_operation(
-          kind, {time}, first, 1 + (random() % (kSectorCount - first)), static_cast<WriteId>(time));
+      const RecordedOperation operation =
+          make_operation(kind, {time}, first, 1 + (random() % (kSectorCount - first)),
+                         kind == OperationKind::kRead ? 0 : static_cast<WriteId>(time));
       pending.push_back({history.add_operation(operation), 0, ByteVector(operation.length)});
       if (kind == OperationKind::kWrite) {
         generate_payload(operation.write_id, 1, operation.offset, pending.back().data);

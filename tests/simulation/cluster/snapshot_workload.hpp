@@ -1,0 +1,47 @@
+// Creates, reads and deletes group snapshots of a RandomWorkload's volumes, one command at a time.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "simulation/cluster/random_workload.hpp"
+
+namespace symblock::simulation {
+
+class SnapshotWorkload {
+ public:
+  // The most snapshots that one volume has at a time.
+  static constexpr size_t kMaxSnapshotCount = 3;
+
+  // Starts at once. The world must not run after its destruction.
+  SnapshotWorkload(SimulatedCluster& cluster, RandomWorkload& workload);
+
+  // Ends the random commands and reads, and waits for the pending command.
+  void stop();
+  // Makes every snapshot durable, and reads all that was ever written to its volumes.
+  void read_back();
+  // Deletes every snapshot, and waits until the pool has freed their space.
+  void delete_snapshots();
+
+ private:
+  // Returns the snapshots whose creation has succeeded, and that the map still has.
+  [[nodiscard]] std::vector<SnapshotHandle> list_snapshots() const;
+  void schedule_command();
+  void submit_command();
+  void create_snapshot();
+  void schedule_read();
+
+  SimulatedCluster& cluster_;
+  RandomWorkload& workload_;
+  Random& random_;
+  std::vector<SnapshotHandle> snapshots_;
+  uint64_t name_count_ = 0;
+  bool is_command_pending_ = false;
+  bool is_stopped_ = false;
+
+  const Duration max_command_delay_ = random_.draw_value<Duration>({10ms, 100ms, 500ms});
+  // Without flushes, blocks stay preserved in the caches until their destage by age.
+  const double flush_probability_ = random_.draw_value({0.0, 0.3, 0.8});
+};
+
+}  // namespace symblock::simulation

@@ -1,2 +1,2 @@
 find_package(absl REQUIRED)
-add_symblock_library(cache symblock_base absl::btree)
+add_symblock_library(cache symblock_map absl::btree)

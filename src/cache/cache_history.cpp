@@ -1,9 +1,11 @@
 #include "cache/cache_history.hpp"
 
 #include <algorithm>
+#include <cstring>
 
 #include "base/result.hpp"
 #include "cache/slot_arena.hpp"
+#include "map/map_lineage.hpp"
 
 namespace symblock {
 namespace {
@@ -20,8 +22,14 @@ struct CacheHistory::Fields {
   MapVersion start_version;
   uint64_t exit_counter;  // Equals `counter` once the process that advanced it last has exited.
   MapVersion exit_map_version;
-  uint64_t history_id;  // Of the map that last admitted the cache, or 0.
-  Proposer newest_proposer;
+  uint64_t history_id;       // Of the map that last admitted the cache, or 0.
+  Proposer newest_proposer;  // Of the newest map version that a controller has used, or zeros.
+
+  [[nodiscard]] bool is_in_history(const ClusterMap& map) const {
+    return start_version <= map.version &&
+           (history_id == 0 || history_id == map.settings.history_id) &&
+           (newest_proposer.version == 0 || may_descend_from(map, newest_proposer));
+  }
 };
 
 CacheHistory::CacheHistory(MutableByteSpan memory, uint64_t found_change_time)
@@ -49,20 +57,22 @@ SequenceNumber CacheHistory::update_sequence_number(MapVersion start_version) {
 
 void CacheHistory::record_admission(const ClusterMap& map) {
   fields_->history_id = map.settings.history_id;
-}
-
-void CacheHistory::record_newest_proposer(const Proposer& proposer) {
+  if (map.version <= fields_->newest_proposer.version) return;
+  const Proposer proposer = get_newest_proposer(map);
   // After a kill between the stores, the pair is still true: that proposer's version is higher.
   fields_->newest_proposer.id = proposer.id;
   order_stores();
   fields_->newest_proposer.version = proposer.version;
 }
 
-Proposer CacheHistory::get_newest_proposer() const { return fields_->newest_proposer; }
-
 bool CacheHistory::is_admission_in_history(const ClusterMap& map) const {
-  return fields_->start_version <= map.version &&
-         (fields_->history_id == 0 || fields_->history_id == map.settings.history_id);
+  return fields_->is_in_history(map);
+}
+
+bool CacheHistory::is_header_in_history(ByteSpan first_block, const ClusterMap& map) {
+  Fields fields{};
+  std::memcpy(static_cast<void*>(&fields), &first_block[kHistoryOffset], sizeof(fields));
+  return fields.is_in_history(map);
 }
 
 void CacheHistory::record_exit(uint64_t change_time, const Node* node, MapVersion map_version) {

@@ -22,13 +22,13 @@ class CacheHistory {
 
   // Advances the sequence number unless `start_version` is 0, and returns it.
   SequenceNumber update_sequence_number(MapVersion start_version);
-  // States that `map` has admitted this process.
+  // States that this process is admitted in `map`, and uses that version.
   void record_admission(const ClusterMap& map);
-  // Of the newest map version that a controller has used with this cache. 0 if unknown.
-  void record_newest_proposer(const Proposer& proposer);
-  [[nodiscard]] Proposer get_newest_proposer() const;
-  // False if `map` is older than the cache's last admission, or of another history.
+  // False if `map` lacks a version that a controller has used with this cache. That holds for a
+  // clean cache too, because the pool may have writes of that version.
   [[nodiscard]] bool is_admission_in_history(const ClusterMap& map) const;
+  // The same for the header in `first_block`, which it does not change.
+  [[nodiscard]] static bool is_header_in_history(ByteSpan first_block, const ClusterMap& map);
   // States that this process changes the cache no more, unless another program has just changed it.
   // `node` is the controller's entry in the map version `map_version`, or null if unknown.
   void record_exit(uint64_t change_time, const Node* node, MapVersion map_version);

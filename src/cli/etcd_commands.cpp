@@ -125,7 +125,7 @@ void add_reseed_command(CLI::App& noun, CommandOptions& client) {
   command.add_flag("--ignore-unreachable", arguments->options.ignores_unreachable,
                    "Proceed without the maps of unreachable nodes, which may be newer");
   command.add_flag("--accept-data-loss", arguments->options.accept_data_loss,
-                   "Proceed without a controller's cache, although old disks then go undetected");
+                   "Proceed although no cache survives, or one shows that map versions are lost");
   command.callback([arguments, &client] {
     const ClusterConfig config = require_success(load_cluster_config(
         arguments->directory.empty() ? arguments->cluster_path

@@ -215,7 +215,8 @@ bool Admission::is_map_foreign_to_cache(const ClusterMap& map) {
   if (!std::exchange(has_logged_foreign_map_, true)) {
     spdlog::error(
         "map version {} is older than the cache of {}, or of another history: restore or reseed "
-        "etcd. To discard its dirty data instead, delete its cache_path and cache image",
+        "etcd. To give up the later map versions and its dirty data instead, delete its cache_path "
+        "and cache image",
         map.version, context_.node.name);
   }
   return true;

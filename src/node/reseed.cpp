@@ -208,6 +208,25 @@ Result<void> repair_node_records(EtcdMapClient& client, MapHead client_head, con
   return {};
 }
 
+// Throws unless a cache survives, and none shows that versions after `map` are lost.
+void require_cache_evidence(const ClusterConfig& config, const ClusterMap& map) {
+  if (const auto names = list_controllers_with_newer_cache(config, map); !names.empty()) {
+    throw GuardError(
+        {"--accept-data-loss"},
+        "the caches of {} were used with a map that no node provides, so with version {} reads may "
+        "return old data or another volume's; restore the newest etcd data or data_dir, or add "
+        "--accept-data-loss and then delete those caches",
+        fmt::join(names, ", "), map.version);
+  }
+  if (has_surviving_cache(config, map)) return;
+  throw GuardError(
+      {"--accept-data-loss"},
+      "no controller is known to have kept its cache, so nothing would detect pool "
+      "disks that were restored from an older copy, or map versions that were lost with a node's "
+      "data_dir, and reads would return old data; if no disk was lost in the same failure as etcd, "
+      "restored or replaced by a copy, add --accept-data-loss");
+}
+
 }  // namespace
 
 Result<void> restore_member_history(const ClusterConfig& config, EtcdMapClient& stored,
@@ -289,13 +308,7 @@ ReseedReport reseed_map_database(const ClusterConfig& config, const ReseedOption
                      "or pass --ignore-unreachable",
                      fmt::join(report.unreachable_nodes, ", "), map->version);
   }
-  if (!options.accept_data_loss && !has_surviving_cache(config, *map)) {
-    throw GuardError(
-        {"--accept-data-loss"},
-        "no controller is known to have kept its cache, so nothing would detect pool "
-        "disks that were restored from an older copy, and reads would return their old data; if no "
-        "disk was restored or replaced by a copy, add --accept-data-loss");
-  }
+  if (!options.accept_data_loss) require_cache_evidence(config, *map);
   report.version = map->version;
   report.has_changed = true;
   require_success(repair_node_records(client, history.head, *map, {}, /*is_rolled_back=*/true));

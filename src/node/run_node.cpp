@@ -19,7 +19,6 @@
 #include "controller/replication/copy_worker.hpp"
 #include "etcd/etcd_member.hpp"
 #include "etcd/member_watchdog.hpp"
-#include "map/map_lineage.hpp"
 #include "node/cache_image.hpp"
 #include "node/cache_mapping.hpp"
 #include "node/cache_owner.hpp"
@@ -121,17 +120,12 @@ Result<void> run_controller_shards(
   disable_huge_page_faults();
   const std::jthread image_removal = start_cache_image_removal(
       controller, storage_id_path, runtime.get_map_store(), runtime.get_identity(0).incarnation);
-  const auto record_admission = [&history = cache.get_history()](const ClusterMap& map) {
-    history.record_admission(map);
-    if (map.version > history.get_newest_proposer().version)
-      history.record_newest_proposer(get_newest_proposer(map));
-  };
   return runtime.serve_until_terminated(
       {.id = cache_id,
        .external_change_time = cache.get_external_change_time(),
        .exited_start_version = cache.get_exited_start_version(),
        .update_cache_header = std::bind_front(&CacheMapping::update_header, &cache),
-       .record_admission = record_admission,
+       .record_admission = std::bind_front(&CacheHistory::record_admission, &cache.get_history()),
        .is_admission_in_history = is_cache_in_history,
        .exit_map_version = cache.get_exit_map_version(),
        .marks_final_state = true});
@@ -177,14 +171,9 @@ Result<void> serve_controller(const ClusterConfig& config, const ControllerConfi
 
   const Result<MapVersion> written_version = check_cache_regions(controller, runtime, memory);
   if (!written_version) return tl::unexpected(written_version.error());
-  CacheHistory& history = (*cache)->get_history();
-  if (*written_version == 0) history.record_newest_proposer({});
-  const Proposer proposer = history.get_newest_proposer();
   // An older map, or a fork of one, may call the slices of the dirty blocks clean.
   const auto is_cache_in_history = [&](const ClusterMap& map) {
-    return map.version >= *written_version &&
-           (proposer.version == 0 || may_descend_from(map, proposer)) &&
-           history.is_admission_in_history(map);
+    return map.version >= *written_version && (*cache)->get_history().is_admission_in_history(map);
   };
 
   const Result<void> served =

@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "cache/cache_file.hpp"
+#include "cache/cache_history.hpp"
 #include "management/cluster_status.hpp"
 
 namespace symblock {
@@ -12,13 +13,20 @@ namespace {
 
 constexpr Duration kControllerReplyTimeout = std::chrono::seconds(5);
 
+// Returns zeros if the cache file is not on this machine.
+std::array<std::byte, kBlockSize> read_cache_header(const ControllerConfig& controller) {
+  std::array<std::byte, kBlockSize> first_block{};
+  std::error_code error;
+  if (is_regular_file(controller.cache_path, error)) {
+    std::ifstream(controller.cache_path)
+        .read(reinterpret_cast<char*>(first_block.data()), first_block.size());
+  }
+  return first_block;
+}
+
 bool has_local_cache_file(const ControllerConfig& controller, const ClusterMap& map) {
   const Node* node = map.find_node(controller.name);
-  std::error_code error;
-  if (node == nullptr || !is_regular_file(controller.cache_path, error)) return false;
-  std::array<char, kBlockSize> first_block{};
-  std::ifstream(controller.cache_path).read(first_block.data(), first_block.size());
-  return get_cache_id(std::as_bytes(std::span(first_block))) == node->storage_id;
+  return node != nullptr && get_cache_id(read_cache_header(controller)) == node->storage_id;
 }
 
 // Only an admitted process answers a request.
@@ -34,6 +42,18 @@ bool has_admitted_controller(const ClusterConfig& config, const ClusterMap& map)
 }
 
 }  // namespace
+
+std::vector<std::string> list_controllers_with_newer_cache(const ClusterConfig& config,
+                                                           const ClusterMap& map) {
+  std::vector<std::string> names;
+  for (const ControllerConfig& controller : config.controllers) {
+    const auto header = read_cache_header(controller);
+    if (is_cache_formatted(header) && !CacheHistory::is_header_in_history(header, map)) {
+      names.push_back(controller.name);
+    }
+  }
+  return names;
+}
 
 bool has_surviving_cache(const ClusterConfig& config, const ClusterMap& map) {
   const auto has_file = [&map](const ControllerConfig& controller) {

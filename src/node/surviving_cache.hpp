@@ -10,4 +10,8 @@ namespace symblock {
 // on this machine. A restarted controller on another machine cannot answer before its admission.
 bool has_surviving_cache(const ClusterConfig& config, const ClusterMap& map);
 
+// Lists those whose cache file is on this machine and was used with a version that `map` lacks.
+std::vector<std::string> list_controllers_with_newer_cache(const ClusterConfig& config,
+                                                           const ClusterMap& map);
+
 }  // namespace symblock

@@ -1,6 +1,7 @@
 """etcd fails, loses disks and rolls back. I/O continues, and the map never goes back."""
 
 import base64
+import contextlib
 import itertools
 import os
 import re
@@ -253,6 +254,16 @@ def wait_for_saved_map(cluster, name):
     wait_until(lambda: read_saved_version() >= version, f"{name} to save version {version}")
 
 
+def try_admit_controller(cluster, name):
+    """Starts the controller, and returns False if it refuses the map because of its cache."""
+    log_path = Path(cluster.get_node(name).log_path)
+    log_path.unlink()
+    cluster.start_node(name)
+    wait_until(lambda: re.search("older than the cache|is admitted", log_path.read_text()),
+               "a decision")
+    return "is admitted" in log_path.read_text()
+
+
 @pytest.mark.parametrize("pool_start_count", [0, 10])
 def test_a_controller_refuses_a_map_that_is_older_than_its_dirty_blocks(start_cluster, tmp_path,
                                                                         pool_start_count):
@@ -283,18 +294,70 @@ def test_a_controller_refuses_a_map_that_is_older_than_its_dirty_blocks(start_cl
         log_path.unlink()
         cluster.start_node("pool-1")
         wait_until(lambda: "is admitted" in log_path.read_text(), "the admission of pool-1")
-    for node in cluster.get_nodes("controller"):
-        log_path = Path(node.log_path)
-        log_path.unlink()
-        cluster.start_node(node.name)
-        wait_until(lambda: re.search("older than the cache|is admitted", log_path.read_text()),
-                   "a decision")
-        assert "is admitted" not in log_path.read_text()
+    for name in cluster.get_node_names("controller"):
+        assert not try_admit_controller(cluster, name)
     cluster.kill_nodes(*cluster.get_node_names())
     if pool_start_count == 0:
         reseed_from(Path(newest_path).read_bytes())
         cluster.start()
         assert_contents(cluster, "disk", data)
+
+
+@contextlib.contextmanager
+def lose_map_versions(cluster):
+    """Ends with a crash that destroys etcd and the controllers' saved maps before the pool nodes
+    have saved the map versions of the `with` block."""
+    wait_for_saved_map(cluster, "pool-1")
+    old_map = (cluster.directory / "pool-1" / "map").read_bytes()
+    yield
+    cluster.kill_nodes(*cluster.get_node_names())
+    for path in cluster.directory.glob("*/map*"):
+        path.unlink()
+    for name in cluster.get_node_names("pool"):
+        (cluster.directory / name / "map").write_bytes(old_map)
+    cluster.erase_storage("etcd-1")
+    cluster.start_node("etcd-1")
+
+
+def test_clean_caches_show_that_map_versions_are_lost(cluster):
+    with lose_map_versions(cluster):
+        create_filled_volume(cluster, "first", MIB, policy="write-through")
+    command = ("etcd", "reseed", "--dir", cluster.directory, "--ignore-unreachable")
+    assert "a map that no node provides" in cluster.run_command(*command, expected_status=1).stderr
+    cluster.run_command(*command, "--accept-data-loss")
+    for name in cluster.get_node_names("controller"):
+        assert not try_admit_controller(cluster, name)
+    cluster.destroy_nodes(*cluster.get_node_names("controller"))
+    cluster.start()
+    assert cluster.get_volume_names() == []
+
+
+@pytest.mark.xfail(reason="the new volume gets the ID of the lost one", strict=True,
+                   raises=AssertionError)
+def test_a_new_volume_is_empty_after_an_accepted_loss_of_map_versions(cluster):
+    with lose_map_versions(cluster):
+        create_filled_volume(cluster, "first", MIB, policy="write-through")
+    cluster.destroy_nodes(*cluster.get_node_names("controller"))
+    cluster.run_command("etcd", "reseed", "--dir", cluster.directory, "--ignore-unreachable",
+                        "--accept-data-loss")
+    cluster.start()
+    cluster.create_volume("second", MIB)
+    assert_contents(cluster, "second", bytes(MIB))
+
+
+@pytest.mark.xfail(reason="a cache records every map version that it was used with", strict=True,
+                   raises=AssertionError)
+def test_dirty_data_survives_the_loss_of_an_unrelated_map_version(start_cluster):
+    cluster = start_cluster(controllers=2, destage_age=LONG_DESTAGE_AGE)
+    data = create_filled_volume(cluster, "disk")
+    with lose_map_versions(cluster):
+        cluster.run_command("balancer", "pause")
+        wait_for_saved_map(cluster, "controller-1")
+    cluster.run_command("etcd", "reseed", "--dir", cluster.directory, "--ignore-unreachable",
+                        "--accept-data-loss")
+    assert try_admit_controller(cluster, "controller-1")
+    cluster.start()
+    assert_contents(cluster, "disk", data)
 
 
 def test_controllers_with_only_their_caches_do_not_fork_an_empty_etcd(start_cluster):

@@ -10,6 +10,7 @@ import tempfile
 from pathlib import Path
 from typing import Any
 
+from harness import Cluster
 from performance.load_shapes import ONE_REQUEST
 from performance.measurement import (create_parser, format_host_options, print_json, run_bench,
                                      run_disk_job, select_fields, start_cluster)
@@ -27,11 +28,15 @@ def measure_synced_write(writer_count: int) -> int:
     return int(1e6 * writer_count / result["iops"])
 
 
+def run_fua_writes(cluster: Cluster) -> Any:
+    return run_bench(cluster, [*(f"{key}={value}" for key, value in ONE_REQUEST.items()),
+                               "--set=write_fraction=1", "--set=fua_fraction=1",
+                               "--warmup=1", f"--duration={UNLOADED_SECONDS}"])
+
+
 def measure_unloaded(arguments: argparse.Namespace) -> dict[str, Any]:
     with start_cluster(arguments) as cluster:
-        report = run_bench(cluster, [*(f"{key}={value}" for key, value in ONE_REQUEST.items()),
-                                     "--set=write_fraction=1", "--set=fua_fraction=1",
-                                     "--warmup=1", f"--duration={UNLOADED_SECONDS}"])
+        report = run_fua_writes(cluster)
     return {"fio_us": measure_synced_write(1), "two_fio_writers_us": measure_synced_write(2),
             **select_fields(report, "p50_us", "p99_us", "steal_fraction")}
 

@@ -41,8 +41,8 @@ struct RecordState {
   // The record is all of a host's write or trim, and has no data of an earlier record.
   bool is_self_contained = false;
   bool has_damaged_edge = false;  // It covers only some of a damaged block, so its request fails.
-  // If not 0, the reply also waits for a flush of this many blocks, from the record's first.
-  uint32_t flush_block_count = 0;
+  bool needs_flush = false;       // Its reply waits until its request's blocks are durable.
+  uint16_t request_block_count = 0;  // Of the write or trim that it answers, from its first block.
 };
 
 // An uncommitted record.

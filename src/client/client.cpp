@@ -8,6 +8,7 @@
 
 #include "base/test_hooks.hpp"
 #include "client/extent_cursor.hpp"
+#include "client/flush_tracker.hpp"
 #include "client/operation.hpp"
 #include "client/request_id_allocator.hpp"
 #include "client/router.hpp"
@@ -38,9 +39,11 @@ class Client::Implementation final : private RouterHandler, private CompletionHa
  public:
   Implementation(Reactor& reactor, MapStore& store, Identity identity, SessionId session_id,
                  const ClientOptions& options)
-      : store_(store),
+      : reactor_(reactor),
+        store_(store),
         min_listed_length_(options.min_listed_length),
         is_library_(is_library_session(*store.get_map(), session_id)),
+        flush_tracker_(options.min_sole_writer_flush_rate),
         request_ids_(options.request_id_window, get_shared_window_size(options)),
         router_(reactor, store, std::move(identity), session_id, options, request_ids_, *this) {}
 
@@ -51,7 +54,7 @@ class Client::Implementation final : private RouterHandler, private CompletionHa
     }
     request.progress = {};
     if (try_hold_request(request)) return {};
-    if (request.type == RequestType::kFlush) issue_operation(request);
+    if (request.type == RequestType::kFlush) issue_flush(request);
     issue_remaining_operations(request);
     return {};
   }
@@ -161,6 +164,14 @@ class Client::Implementation final : private RouterHandler, private CompletionHa
       record_probe("client.request_id_window_full");
       unnumbered_[request.volume.id].push_back(operation);
     }
+  }
+
+  void issue_flush(BlockRequest& request) {
+    ClientOperation& operation = allocate_operation(request);
+    plan_operation(request, 0, operation);
+    operation.flush_scope = &(flush_scopes_[&request] = flush_tracker_.start_flush(
+                                  request.volume.id, reactor_.get_time(), request.is_fua));
+    router_.dispatch(operation);
   }
 
   bool try_assign_id(ClientOperation& operation) {
@@ -336,6 +347,13 @@ class Client::Implementation final : private RouterHandler, private CompletionHa
 
   void finish_operation(ClientOperation& operation, int error) {
     BlockRequest& request = *std::exchange(operation.request, nullptr);
+    if (operation.is_mutation()) {
+      flush_tracker_.record_write(request.volume.id, operation.offset, operation.length);
+    } else if (operation.flush_scope != nullptr) {
+      if (error == 0)
+        flush_tracker_.finish_flush(*operation.flush_scope, operation.sent_map_version);
+      flush_scopes_.erase(&request);
+    }
     unused_.push_front(operation);
     if (operation.request_id != 0) release_id(operation.request_id, request.volume.id);
 
@@ -351,6 +369,7 @@ class Client::Implementation final : private RouterHandler, private CompletionHa
     request.handler->handle_completion(request, progress.error);
   }
 
+  Reactor& reactor_;
   MapStore& store_;
   uint64_t min_listed_length_;
   bool is_library_;
@@ -364,6 +383,8 @@ class Client::Implementation final : private RouterHandler, private CompletionHa
   std::deque<ClientOperation> operations_;  // Grows to the highest concurrency seen.
   OperationList unused_;
   std::map<VolumeId, OperationList> unnumbered_;  // Waiting for a request ID.
+  std::map<const BlockRequest*, FlushScope> flush_scopes_;
+  FlushTracker flush_tracker_;
   RequestIdAllocator request_ids_;
   Router router_;
 };

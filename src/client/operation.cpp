@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "base/checksum.hpp"
+#include "client/flush_tracker.hpp"
 #include "wire/messenger.hpp"
 
 namespace symblock {
@@ -83,6 +84,7 @@ void plan_operation(BlockRequest& request, uint64_t position, ClientOperation& o
 }
 
 size_t get_request_payload_size(const ClientOperation& operation) {
+  if (operation.flush_scope != nullptr) return operation.flush_scope->payload.size();
   if (operation.type != IoOperation::kWrite) return 0;
   return count_touched_blocks(operation.offset, operation.length) * sizeof(uint32_t) +
          operation.length;
@@ -90,6 +92,7 @@ size_t get_request_payload_size(const ClientOperation& operation) {
 
 void encode_request_payload(const ClientOperation& operation, Channel& channel,
                             std::byte* payload) {
+  if (operation.flush_scope != nullptr) store_bytes(payload, operation.flush_scope->payload);
   if (operation.type != IoOperation::kWrite) return;
   const ByteSpan data(operation.request->buffer, operation.length);
   for (uint64_t position = 0; position < data.size();) {

@@ -13,6 +13,7 @@
 namespace symblock {
 
 class Channel;
+struct FlushScope;
 
 // An operation that costs more credits uses a second connection to its shard, so that small ones
 // wait neither for its credits nor for its bytes (journal/large-requests.md).
@@ -22,7 +23,8 @@ using OperationHook =
     boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::normal_link>>;
 
 struct ClientOperation : OperationHook {
-  BlockRequest* request = nullptr;  // Null while the operation is unused.
+  BlockRequest* request = nullptr;          // Null while the operation is unused.
+  const FlushScope* flush_scope = nullptr;  // Of a flush that is no barrier.
   uint64_t offset = 0;
   uint64_t request_id = 0;  // Writes and trims only.
   uint32_t length = 0;

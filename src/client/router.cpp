@@ -6,6 +6,7 @@
 
 #include "base/test_hooks.hpp"
 #include "block/routing.hpp"
+#include "client/flush_tracker.hpp"
 #include "wire/reservation.hpp"
 
 namespace symblock {
@@ -80,9 +81,14 @@ void Router::route_operation(ClientOperation& operation) {
 }
 
 // Any shard can coordinate a flush. The flushes of one tick go to the same one, where they share
-// messages, and over time each shard gets its share of the key space.
+// messages, and over time each shard gets its share of the key space. One that lists its extents
+// saves a hop at the home of the last.
 Router::Link* Router::choose_coordinator(ClientOperation& flush) {
-  const auto& home = map_->get_slice(IntegerHash{}(IntegerHash{}(session_id_) + tick_)).home;
+  const FlushScope* scope = flush.flush_scope;
+  const RoutingKey key = scope != nullptr && !scope->payload.empty()
+                             ? get_routing_key(scope->volume_id, scope->last_block)
+                             : IntegerHash{}(IntegerHash{}(session_id_) + tick_);
+  const auto& home = map_->get_slice(key).home;
   flush.home = home ? home->shard : ShardId{};
   Link* link = home ? &get_link(flush.home, false) : nullptr;
   if (link == nullptr || link->has_failed()) link = choose_forwarder(flush);

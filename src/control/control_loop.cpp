@@ -54,6 +54,9 @@ class ControlLoop::Implementation final : private MessageHandler {
   void report_written_volumes(const std::vector<VolumeId>& ids) {
     marks_.submit_written_volumes(ids);
   }
+  void request_sole_writers(const SoleWriterRequests& requests) {
+    marks_.get_sole_writers().submit_requests(requests);
+  }
   void report_slices(std::vector<SliceReport> reports) {
     forwarder_.submit_reports(std::move(reports));
   }
@@ -186,8 +189,10 @@ class ControlLoop::Implementation final : private MessageHandler {
           forwarder_.handle_reports(std::move(body.reports));
         });
       case MessageType::kWrittenVolumes:
-        return handle_encoded<WrittenVolumes>(
-            message, [&](const WrittenVolumes& body) { marks_.record_written_volumes(body.ids); });
+        return handle_encoded<WrittenVolumes>(message, [&](const WrittenVolumes& body) {
+          marks_.record_written_volumes(body.ids);
+          marks_.get_sole_writers().record_requests(body.sole_writers);
+        });
       case MessageType::kDestageRequest:
         return context_.get_map() != nullptr &&
                handle_encoded<DestageRequest>(message, [&](const DestageRequest& body) {
@@ -292,6 +297,10 @@ void ControlLoop::propose_urgently(Transition transition) {
 
 void ControlLoop::report_written_volumes(const std::vector<VolumeId>& ids) {
   post_call(&Implementation::report_written_volumes, ids);
+}
+
+void ControlLoop::request_sole_writers(const SoleWriterRequests& requests) {
+  post_call(&Implementation::request_sole_writers, requests);
 }
 
 void ControlLoop::report_slices(std::vector<SliceReport> reports) {

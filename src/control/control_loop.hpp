@@ -86,6 +86,7 @@ class ControlLoop final : public ControlPort {
   void propose_urgently(Transition transition) override;
   void report_slices(std::vector<SliceReport> reports) override;
   void report_written_volumes(const std::vector<VolumeId>& ids) override;
+  void request_sole_writers(const SoleWriterRequests& requests) override;
   void report_unresponsive(NodeId node) override;
   void report_wait(NodeId node, Duration duration) override;
   void report_latencies(const LinkLatencies& latencies) override;

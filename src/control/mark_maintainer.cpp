@@ -39,6 +39,7 @@ void MarkMaintainer::record_written_volumes(const std::vector<VolumeId>& ids) {
 }
 
 void MarkMaintainer::handle_map(const ClusterMap* previous) {
+  sole_writers_.handle_map(previous);
   const ClusterMap& map = *context_.get_map();
   if (previous != nullptr && previous->volumes == map.volumes &&
       previous->newest_losses == map.newest_losses) {
@@ -65,8 +66,9 @@ void MarkMaintainer::handle_tick() {
     collect_stored_versions();
   }
   if (!unconfirmed_ids_.empty() && now >= next_confirmation_time_) confirm_controllers();
+  sole_writers_.handle_tick();
   const bool has_changes =
-      !requested_ids_.empty() || !idle_ids_.empty() ||
+      sole_writers_.has_changes() || !requested_ids_.empty() || !idle_ids_.empty() ||
       (oldest_clearing_version_ != 0 && oldest_clearing_version_ <= stored_version_);
   if (has_changes && !is_proposing_ && now >= next_proposal_time_) propose_changes();
 }
@@ -147,6 +149,7 @@ void MarkMaintainer::propose_changes() {
     set_marks(editor, *proposed_ids);
     finish_clearing_marks(editor, stored_version_);
     begin_clearing_marks(editor, list_ids(idle_ids_));
+    sole_writers_.apply_changes(editor);
     if (editor.get_edit_count() == edit_count) return make_error(EALREADY, "no mark can change");
     return {};
   };
@@ -156,6 +159,7 @@ void MarkMaintainer::propose_changes() {
                               schedule_next_proposal(result.has_value());
                               for (const VolumeId id : *proposed_ids) requested_ids_.erase(id);
                               idle_ids_.clear();
+                              sole_writers_.drop_requests();
                             });
 }
 

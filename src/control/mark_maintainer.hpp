@@ -8,6 +8,7 @@
 
 #include "control/control_context.hpp"
 #include "control/metrics_collector.hpp"
+#include "control/sole_writer_planner.hpp"
 #include "control/version_barrier.hpp"
 
 namespace symblock {
@@ -16,6 +17,8 @@ class MarkMaintainer {
  public:
   MarkMaintainer(ControlContext& context, MetricsCollector& collector)
       : context_(context), collector_(collector) {}
+
+  [[nodiscard]] SoleWriterPlanner& get_sole_writers() { return sole_writers_; }
 
   // `ids` are from this node's shards.
   void submit_written_volumes(const std::vector<VolumeId>& ids);
@@ -34,6 +37,7 @@ class MarkMaintainer {
 
   ControlContext& context_;
   MetricsCollector& collector_;
+  SoleWriterPlanner sole_writers_{context_, collector_};
   std::set<VolumeId> unforwarded_ids_;
   // Only on the planner, for the marked volumes: the last report of a write, or else the time at
   // which this planner first saw the mark.

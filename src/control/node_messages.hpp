@@ -101,9 +101,10 @@ struct SliceReports {
   std::vector<SliceReport> reports;
 };
 
-// Forwarded to the planner, which maintains the dirty marks.
+// Forwarded to the planner, which maintains the dirty marks and the sole writers.
 struct WrittenVolumes {
-  std::vector<VolumeId> ids;
+  std::vector<VolumeId> ids{};
+  std::map<VolumeId, SessionId> sole_writers{};  // See SoleWriterRequests.
 };
 
 }  // namespace symblock

@@ -112,6 +112,7 @@ class ControllerShard::Implementation final : public MessageHandler {
     context_.router.handle_map(previous);
     context_.mark_reporter.handle_map(previous);
     context_.cut_gate.handle_map(previous);
+    context_.sole_writers.handle_map(previous);
     const bool has_resumed_slice = context_.slices.adopt_map(previous);
     context_.pool.handle_map(context_.control);
     for_each_link([&](Link& link) { link.handle_map(previous); });
@@ -163,6 +164,7 @@ class ControllerShard::Implementation final : public MessageHandler {
     context_.router.handle_tick();
     context_.scheduler.handle_tick();
     context_.mark_reporter.handle_tick();
+    context_.sole_writers.handle_tick();
     context_.flusher.handle_tick();
     context_.cut_gate.handle_tick();
     if (context_.snapshot_reporter.handle_tick()) timer_.record_activity();

@@ -28,6 +28,8 @@ struct ControllerOptions {
   Duration probe_interval = std::chrono::milliseconds(15);
   // After a move of a slice, its home reports no step of another one for this long.
   Duration min_move_interval = std::chrono::seconds(1);
+  // A session becomes a volume's sole writer only if no other has written it for this long.
+  Duration min_sole_writer_duration = std::chrono::seconds(5);
   // Writes wait for the next map version beyond this count. The rest of the counter's range is for
   // the writes in progress.
   uint64_t max_write_counter = uint64_t{3} << (kWriteCounterBits - 2);

@@ -15,6 +15,7 @@
 #include "controller/durability/mark_reporter.hpp"
 #include "controller/durability/pool_client.hpp"
 #include "controller/durability/shard_flusher.hpp"
+#include "controller/durability/sole_writer_table.hpp"
 #include "controller/durability/space_ledger.hpp"
 #include "controller/intent/intent_budget.hpp"
 #include "controller/replication/copy_receiver.hpp"
@@ -120,6 +121,7 @@ struct ShardContext {
   MarkReporter mark_reporter{*this};
   CutGate cut_gate{*this};
   SnapshotReporter snapshot_reporter{*this};
+  SoleWriterTable sole_writers{*this};
   MirrorServer mirror_server{*this};
   CopyReceiver copy_receiver;
   SliceTable slices{*this};

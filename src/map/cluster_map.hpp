@@ -267,6 +267,9 @@ struct Volume {
   // While it exceeds durable_version, homes destage the volume's blocks from before it at once.
   MapVersion flush_version = 0;
   std::vector<EarlierSize> earlier_sizes{};  // Those that its snapshots have, oldest first.
+  SessionId sole_writer_id = 0;              // Or 0. See map/sole_writers.hpp.
+  MapVersion sole_writer_version = 0;        // The map version that last set or revoked it.
+  bool is_sole_writer_revoked = false;
 };
 
 using SnapshotId = uint64_t;  // Starts at 1 and is never reused.

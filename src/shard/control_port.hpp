@@ -14,6 +14,7 @@
 #include "map/map_editor.hpp"
 #include "map/mark_transitions.hpp"
 #include "map/slice_report.hpp"
+#include "map/sole_writers.hpp"
 #include "shard/link_latency.hpp"
 #include "shard/request_sampler.hpp"
 #include "shard/revoked_write.hpp"
@@ -91,6 +92,8 @@ class ControlPort {
       return {};
     });
   }
+  // Repeated while the requests matter.
+  virtual void request_sole_writers(const SoleWriterRequests& /*requests*/) {}
   // A shard has waited for `node` for longer than the failure timeout, or cannot connect to it.
   // Repeated while that lasts.
   virtual void report_unresponsive(NodeId node) = 0;

@@ -9,12 +9,30 @@
 #include "controller/shard_context.hpp"
 #include "map/data_loss.hpp"
 #include "map/write_damage.hpp"
+#include "wire/flush_listing.hpp"
 
 namespace symblock {
 namespace {
 
 constexpr uint16_t kValidFlushFlags =
     kIoFua | kIoNeedsCredit | kIoNeedsConnectionCredit | kIoHasBacklog | kIoBarrier;
+
+std::optional<FlushListing> decode_flush_listing(VolumeId volume_id, ByteSpan payload) {
+  const auto header = consume_value<FlushListingHeader>(payload);
+  if (!header || payload.size() > kMaxFlushedExtentCount * sizeof(uint64_t)) return std::nullopt;
+  FlushListing listing{header->base_version};
+  while (const auto extent = consume_value<uint64_t>(payload)) {
+    if (*extent >= kMaxVolumeSize / kExtentSize) return std::nullopt;
+    const RoutingKey key = get_routing_key(volume_id, *extent * kBlocksPerExtent);
+    listing.ranges.emplace_back(key, key + (kBlocksPerExtent - 1));
+  }
+  return payload.empty() ? std::optional(std::move(listing)) : std::nullopt;
+}
+
+KeyRanges get_first_block_range(VolumeId volume_id) {
+  const RoutingKey key = get_routing_key(volume_id, 0);
+  return {{key, key}};
+}
 
 }  // namespace
 
@@ -30,13 +48,20 @@ void FlushCoordinator::handle_request(const ReplyTarget& reply, const IoRequest&
                              .map_version = map_version,
                              .open_version = header.open_version,
                              .submit_version = static_cast<MapVersion>(header.watermark),
-                             .is_barrier = (header.flags & kIoBarrier) != 0};
+                             .is_barrier = (header.flags & kIoBarrier) != 0,
+                             .listing = decode_flush_listing(header.volume_id, payload)};
   IoStatus status = check_access(request);
   if ((header.flags & ~kValidFlushFlags) != 0 || header.offset != 0 || header.length != 0 ||
-      !payload.empty()) {
+      (!payload.empty() && !request.listing)) {
     status = IoStatus::kInvalid;
   } else if (request.is_barrier && map_version < header.open_version) {
     status = IoStatus::kRetry;  // A barrier must cover the writes from before its open_version.
+  } else if (status == IoStatus::kOk && request.listing) {
+    // A host fetches no map for a successful reply, so its base_version would never advance.
+    const Volume& volume = *context_.get_map().find_volume(request.volume_id);
+    if (is_sole_writer(volume, request.session_id) && map_version < get_min_base_version(volume)) {
+      status = IoStatus::kRetry;
+    }
   }
   if (status == IoStatus::kOk) return start_flush(request);
   context_.router.send_reply(reply, status);
@@ -50,6 +75,11 @@ void FlushCoordinator::start_flush(const FlushRequest& request) {
     if (is_rule_enabled("charge_fua_flush_as_flush")) {
       context_.admission.set_memory_class(flush.request.reply, MemoryClass::kFlush);
     }
+    if (request.is_excluded_write) {
+      record_probe("controller.excluded_write_flushed");
+      excluded_write_tags_.insert(tag);
+      context_.sole_writers.request_revocation(request.volume_id);
+    }
     KeyRanges ranges;
     for (const RangePiece& piece : list_range_pieces(context_.get_map(), *request.blocks)) {
       ranges.emplace_back(piece.key, piece.key + piece.block_count - 1);
@@ -60,13 +90,38 @@ void FlushCoordinator::start_flush(const FlushRequest& request) {
     flush.plan = planner_.plan_all_ranges(/*needs_witnesses=*/false);
   } else if (is_battery_backed(request)) {
     // This shard may have missed the end of that policy, so one slice confirms it, as for a read.
-    const RoutingKey key = get_routing_key(request.volume_id, 0);
     flush.action = FlushAction::kConfirm;
-    flush.plan = planner_.plan_ranges({{key, key}}, /*needs_witnesses=*/true);
+    flush.plan =
+        planner_.plan_ranges(get_first_block_range(request.volume_id), /*needs_witnesses=*/true);
   } else {
-    flush.plan = planner_.plan_all_ranges(/*needs_witnesses=*/true);
+    plan_volume_flush(flush);
   }
   send_requests(tag, flush);
+}
+
+void FlushCoordinator::plan_volume_flush(PendingFlush& flush) {
+  const FlushRequest& request = flush.request;
+  flush.is_partial = may_be_partial(request);
+  if (!flush.is_partial) {
+    flush.is_candidate = request.listing && !request.listing->ranges.empty();
+    flush.plan = planner_.plan_all_ranges(/*needs_witnesses=*/true);
+    return;
+  }
+  record_probe("controller.partial_flush");
+  KeyRanges ranges = request.listing->ranges;
+  // This shard may have missed a revocation. Any slice's home or witness has not.
+  if (ranges.empty() && is_rule_enabled("partial_flush_asks_a_home")) {
+    ranges = get_first_block_range(request.volume_id);
+  }
+  flush.plan = planner_.plan_ranges(std::move(ranges), /*needs_witnesses=*/true);
+}
+
+bool FlushCoordinator::may_be_partial(const FlushRequest& request) const {
+  if (!request.listing) return false;
+  const Volume* volume = context_.get_map().find_volume(request.volume_id);
+  return volume != nullptr && is_sole_writer(*volume, request.session_id) &&
+         (request.listing->base_version >= get_min_base_version(*volume) ||
+          !is_rule_enabled("full_flush_precedes_partial"));
 }
 
 // A witness confirms an epoch as it does for a read: it replies, with its map, after the flush has
@@ -74,7 +129,12 @@ void FlushCoordinator::start_flush(const FlushRequest& request) {
 void FlushCoordinator::send_requests(uint64_t tag, PendingFlush& flush) {
   const FlushPlan& plan = *flush.plan;
   const VolumeId volume_id = flush.request.volume_id;
-  for (const ShardId shard : plan.homes) sender_.add_request(shard, {tag, volume_id, flush.action});
+  const SessionId candidate_id = flush.is_candidate ? flush.request.session_id : 0;
+  for (const ShardId shard : plan.homes) {
+    sender_.add_request(
+        shard,
+        {.tag = tag, .volume_id = volume_id, .action = flush.action, .candidate_id = candidate_id});
+  }
   for (const ShardId shard : plan.witnesses) {
     sender_.add_request(shard, {tag, volume_id, FlushAction::kConfirm});
   }
@@ -87,8 +147,11 @@ void FlushCoordinator::send_requests(uint64_t tag, PendingFlush& flush) {
 
 void FlushCoordinator::handle_reply(const ShardFlushReply& reply) {
   PendingFlush& flush = flushes_.at(reply.tag);
+  flush.is_candidate &= reply.has_other_writer == 0;
   if (reply.status == IoStatus::kRetry) {
     flush.has_missing_reply = true;
+  } else if (reply.status != IoStatus::kOk && flush.request.is_excluded_write) {
+    flush.has_missing_reply = flush.awaits_map = true;
   } else if (reply.status != IoStatus::kOk) {
     context_.router.send_reply(std::exchange(flush.request.reply, {}), reply.status);
   }
@@ -99,11 +162,15 @@ void FlushCoordinator::advance_flush(uint64_t tag) {
   record_probe("controller.flush_step");
   PendingFlush& flush = flushes_.at(tag);
   if (context_.admission.is_connected(flush.request.reply)) {
+    if (std::exchange(flush.awaits_map, false)) return blocked_tags_.push_back(tag);
     FlushPlanPointer plan = std::exchange(flush.has_missing_reply, false)
                                 ? planner_.plan_repetition(flush.plan)
                                 : planner_.plan_remainder(flush.plan);
-    if (flush.action == FlushAction::kConfirm && !is_battery_backed(flush.request)) {
+    if ((flush.action == FlushAction::kConfirm && !is_battery_backed(flush.request)) ||
+        (flush.is_partial && !may_be_partial(flush.request) &&
+         is_rule_enabled("revoked_flush_becomes_full"))) {
       flush.action = FlushAction::kDestage;
+      flush.is_partial = false;
       plan = planner_.plan_all_ranges(/*needs_witnesses=*/true);
     }
     // A battery-backed flush asks only one home, and a slice without one may have lost both caches.
@@ -116,9 +183,12 @@ void FlushCoordinator::advance_flush(uint64_t tag) {
       flush.plan = std::move(plan);
       return send_requests(tag, flush);
     }
+    if (flush.is_candidate) {
+      context_.sole_writers.request_grant(flush.request.volume_id, flush.request.session_id);
+    }
     finish_flush(flush.request);
   }
-  flushes_.erase(tag);
+  erase_flush(tag);
 }
 
 void FlushCoordinator::adopt_map() { planner_.adopt_map(context_.messenger.get_map()); }
@@ -132,14 +202,29 @@ void FlushCoordinator::handle_map() {
     context_.router.send_reply(request.reply, IoStatus::kDataLost);
     return true;
   });
+  if (is_rule_enabled("release_excluded_writes")) release_excluded_writes();
   for (const uint64_t tag : std::exchange(blocked_tags_, {})) advance_flush(tag);
+}
+
+void FlushCoordinator::release_excluded_writes() {
+  for (const uint64_t tag : excluded_write_tags_) {
+    FlushRequest& request = flushes_.at(tag).request;
+    if (context_.sole_writers.is_excluded(request.volume_id, request.session_id)) continue;
+    context_.router.send_reply(std::exchange(request.reply, {}), check_flush(request));
+  }
+}
+
+void FlushCoordinator::erase_flush(uint64_t tag) {
+  flushes_.erase(tag);
+  excluded_write_tags_.erase(tag);
 }
 
 void FlushCoordinator::handle_tick() {
   if (context_.has_lost_requester) {
     std::erase_if(blocked_tags_, [this](uint64_t tag) {
-      return !context_.admission.is_connected(flushes_.at(tag).request.reply) &&
-             flushes_.erase(tag) != 0;
+      if (context_.admission.is_connected(flushes_.at(tag).request.reply)) return false;
+      erase_flush(tag);
+      return true;
     });
   }
   if (!context_.get_map().settings.is_stopping) return;
@@ -211,7 +296,7 @@ void FlushCoordinator::finish_flush(const FlushRequest& request) {
   const ClusterMap& map = context_.get_map();
   const Volume* volume = map.find_volume(request.volume_id);
   const IoStatus status = check_flush(request);
-  if (!request.is_barrier) ++context_.metrics.flush_count;
+  if (!request.is_barrier && !request.is_excluded_write) ++context_.metrics.flush_count;
   // The map does not say which blocks were damaged.
   if (status == IoStatus::kOk && request.blocks && volume != nullptr &&
       volume->damage_version != 0) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <unordered_map>
 #include <vector>
 
@@ -14,6 +15,12 @@ namespace symblock {
 
 struct ShardContext;
 
+// See wire/flush_listing.hpp.
+struct FlushListing {
+  MapVersion base_version = 0;
+  KeyRanges ranges;
+};
+
 struct FlushRequest {
   ReplyTarget reply;
   SessionId session_id = 0;
@@ -22,7 +29,10 @@ struct FlushRequest {
   MapVersion open_version = 0;       // A version at which the host's handle was valid.
   MapVersion submit_version = 0;     // Of the first attempt. A host sends it as the watermark.
   std::optional<BlockRange> blocks;  // If only these, and not the whole volume, must be covered.
-  bool is_barrier = false;           // See kIoBarrier.
+  // `blocks` are of a write that waits only while another session is the volume's sole writer.
+  bool is_excluded_write = false;
+  bool is_barrier = false;                // See kIoBarrier.
+  std::optional<FlushListing> listing{};  // Without it or `blocks`, the flush is a full one.
 };
 
 class FlushCoordinator {
@@ -48,13 +58,21 @@ class FlushCoordinator {
     FlushPlanPointer plan;
     size_t awaited_reply_count = 0;
     bool has_missing_reply = false;  // A shard of `plan` went down.
+    bool awaits_map = false;         // The pool is full, but the flush must not fail.
+    bool is_partial = false;         // It covers only the ranges of its listing.
+    bool is_candidate = false;       // Its session should become the sole writer.
   };
 
+  void plan_volume_flush(PendingFlush& flush);
+  [[nodiscard]] bool may_be_partial(const FlushRequest& request) const;
+  // Answers the writes that waited for a sole writer that the map no longer has.
+  void release_excluded_writes();
   // Asks the shards of the flush's plan.
   void send_requests(uint64_t tag, PendingFlush& flush);
   void handle_reply(const ShardFlushReply& reply);
   // Call it once no reply is awaited.
   void advance_flush(uint64_t tag);
+  void erase_flush(uint64_t tag);
   // Answers `request` with success, unless its volume has lost data or it is no longer allowed.
   void finish_flush(const FlushRequest& request);
   // Answers `request` with success if none of its blocks is damaged.
@@ -68,7 +86,8 @@ class FlushCoordinator {
   FlushSender sender_;
   std::unordered_map<uint64_t, PendingFlush> flushes_;  // By the tag.
   uint64_t next_tag_ = 1;
-  std::vector<uint64_t> blocked_tags_;           // Their flushes wait for a new map version.
+  std::vector<uint64_t> blocked_tags_;  // Their flushes wait for a new map version.
+  std::set<uint64_t> excluded_write_tags_;
   std::vector<FlushRequest> reporting_flushes_;  // Fail once the map shows the damage as reported.
 };
 

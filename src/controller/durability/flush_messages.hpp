@@ -21,14 +21,15 @@ struct ShardFlushRequest {
   VolumeId volume_id = 0;
   FlushAction action{};
   uint32_t reserved = 0;
+  SessionId candidate_id = 0;  // If not 0, a session that could become the sole writer.
 };
-static_assert(sizeof(ShardFlushRequest) == 24);
+static_assert(sizeof(ShardFlushRequest) == 32);
 
 // kShardFlushReply is an array of these, for requests of any earlier frames, in any order.
 struct ShardFlushReply {
   uint64_t tag = 0;
-  IoStatus status{};  // kOk or kNoSpace.
-  uint32_t reserved = 0;
+  IoStatus status{};              // kOk or kNoSpace.
+  uint32_t has_other_writer = 0;  // Besides the candidate, recently.
 };
 static_assert(sizeof(ShardFlushReply) == 16);
 

@@ -12,7 +12,10 @@ namespace symblock {
 
 bool ShardFlusher::handle_requests(const Channel& channel, ByteSpan body) {
   return handle_flush_entries<ShardFlushRequest>(body, [&](const ShardFlushRequest& request) {
-    const FlushRequester requester{channel.get_id(), request.tag};
+    const FlushRequester requester{
+        channel.get_id(), request.tag,
+        request.candidate_id != 0 &&
+            context_.sole_writers.has_other_writer(request.volume_id, request.candidate_id)};
     switch (request.action) {
       case FlushAction::kConfirm:
         add_reply(requester, IoStatus::kOk);
@@ -117,7 +120,8 @@ void ShardFlusher::finish_part(FlushRound& round, IoStatus status) {
 
 void ShardFlusher::add_reply(const FlushRequester& requester, IoStatus status) {
   if (requester.channel_id == 0) return context_.snapshot_reporter.handle_flush_end(status);
-  unsent_replies_[requester.channel_id].push_back({requester.tag, status});
+  unsent_replies_[requester.channel_id].push_back(
+      {requester.tag, status, requester.has_other_writer ? 1U : 0U});
 }
 
 void ShardFlusher::send_replies() {

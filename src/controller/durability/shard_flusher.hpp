@@ -19,6 +19,7 @@ struct ShardContext;
 struct FlushRequester {
   ChannelId channel_id = 0;  // 0 for this shard's SnapshotReporter.
   uint64_t tag = 0;
+  bool has_other_writer = false;  // For the reply.
 };
 
 // One flush of a volume, for all the requests that arrived before it started.

@@ -41,11 +41,13 @@ ByteSpan get_fragment(const Request& request, uint32_t index) {
 
 RequestExecutor::Outcome RequestExecutor::try_write(Request& request) {
   const IoRequest& header = request.header;
-  // Before any wait, because an unmarked volume's write may wait for an offline pool replica.
-  if (header.operation == IoOperation::kWrite && !request.is_fua() && !request.is_part()) {
-    home_.shard.mark_reporter.record_write(*home_.shard.router.find_volume(header.volume_id));
-  }
   if (request.is_part()) return append_request(request);
+  const auto& volume = *home_.shard.router.find_volume(header.volume_id);
+  // Before any wait, because an unmarked volume's write may wait for an offline pool replica.
+  if (header.operation == IoOperation::kWrite && !request.is_fua()) {
+    home_.shard.mark_reporter.record_write(volume);
+  }
+  home_.shard.sole_writers.record_write(volume, header.session_id);
   if ((header.flags & kIoCancel) != 0) return try_duplicate(request);
   if (home_.shard.cache.is_duplicate(header.session_id, header.request_id) &&
       is_rule_enabled("refuse_duplicates")) {
@@ -246,7 +248,9 @@ RequestExecutor::Outcome RequestExecutor::try_duplicate(Request& request) {
 
 void RequestExecutor::append_completion(Request& request, bool needs_flush) {
   log_.append_without_data(make_request_header(request, 0)).state = {
-      .reply = request.reply, .flush_block_count = needs_flush ? request.block_count : 0};
+      .reply = request.reply,
+      .needs_flush = needs_flush,
+      .request_block_count = static_cast<uint16_t>(request.block_count)};
   home_.shard.router.release_request(request);
 }
 
@@ -372,7 +376,8 @@ RequestExecutor::Outcome RequestExecutor::append_request(Request& request) {
       .state = {.reply = request.reply,
                 .is_self_contained = is_aligned && !request.is_part(),
                 .has_damaged_edge = edges.is_damaged[0] || edges.is_damaged[1],
-                .flush_block_count = may_flush_later ? request.block_count : 0};
+                .needs_flush = may_flush_later,
+                .request_block_count = static_cast<uint16_t>(request.block_count)};
   home_.space.update_accounts();
   for (Request* covered_request : *covered_requests) answer_covered_write(*covered_request);
   home_.shard.router.release_request(request);

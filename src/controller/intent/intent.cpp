@@ -482,11 +482,15 @@ bool Intent::append_loaded_payload(Attempt& attempt) {
 
 // Every part is saved and locked, so the write is acknowledged here.
 bool Intent::unlock_anchor() {
-  if (request_ != nullptr && needs_flush_ && !has_failed_part_) {
+  const bool is_excluded =
+      home_.shard.sole_writers.is_excluded(value_.id.volume_id, value_.id.session_id) &&
+      is_rule_enabled("flush_excluded_intent");
+  if (request_ != nullptr && (needs_flush_ || is_excluded) && !has_failed_part_) {
     const MapVersion version = request_->map_version;
     home_.shard.flush_coordinator.start_flush(
         {request_->reply, value_.id.session_id, value_.id.volume_id, version,
-         request_->header.open_version, version, get_write_range()});
+         request_->header.open_version, version, get_write_range(),
+         /*is_excluded_write=*/!needs_flush_});
     home_.shard.router.release_request(*take_request());
   } else if (request_ != nullptr) {
     home_.shard.router.finish_request(*take_request(),

@@ -157,8 +157,13 @@ void RecordCommitter::commit_record(LogRecord& record) {
         static_cast<int64_t>(unstored_count - home_.cache.count_unstored_blocks()));
   }
   const bool are_blocks_durable = state.is_in_pool && header.block_count != 0;
+  const bool is_excluded =
+      header.session_id != 0 && state.request_block_count != 0 &&
+      home_.shard.sole_writers.is_excluded(header.volume_id, header.session_id) &&
+      is_rule_enabled(header.block_count != 0 ? "flush_excluded_write"
+                                              : "flush_excluded_duplicate");
   const bool needs_flush =
-      state.flush_block_count != 0 && !are_blocks_durable && !state.has_damaged_edge;
+      (state.needs_flush || is_excluded) && !are_blocks_durable && !state.has_damaged_edge;
   if (needs_flush && header.session_id == 0) [[unlikely]] {
     // The coordinator of a part flushes once it has released its locks.
     if (std::byte* body = home_.shard.router.send_reply(state.reply, IoStatus::kOk, 1)) {
@@ -168,7 +173,8 @@ void RecordCommitter::commit_record(LogRecord& record) {
     home_.shard.flush_coordinator.start_flush(
         {state.reply, header.session_id, header.volume_id, get_map_version(header.version),
          get_map_version(header.version), get_map_version(header.version),
-         BlockRange{header.volume_id, header.first_block, state.flush_block_count}});
+         BlockRange{header.volume_id, header.first_block, state.request_block_count},
+         /*is_excluded_write=*/!state.needs_flush});
   } else {
     home_.shard.router.send_reply(state.reply,
                                   state.has_damaged_edge ? IoStatus::kDataLost : IoStatus::kOk);

@@ -104,6 +104,12 @@ void RequestCombiner::answer_followers(Group& group, const IoReply& reply, ByteS
 
 bool RequestCombiner::is_permitted(const Request& request) const {
   if (!is_rule_enabled("check_followers")) return true;
+  // The leader may be the sole writer's, whose flushes list it only once its reply has arrived.
+  if (!request.is_read_only() &&
+      context_.sole_writers.is_excluded(request.header.volume_id, request.header.session_id) &&
+      is_rule_enabled("refuse_excluded_followers")) {
+    return false;
+  }
   const auto* volume = context_.router.find_volume(request.header.volume_id);
   return context_.router.check_permission(request) == IoStatus::kOk && volume != nullptr &&
          !RequestRouter::has_stale_handle(request, *volume);

@@ -332,7 +332,8 @@ void RequestRouter::handle_map(const ClusterMap* previous) {
              get_ignored_losses(*volume),
              needs_mark(*volume),
              entry.has_unreported_write,
-             entry.writers};
+             entry.writers,
+             entry.session_writes};
   };
   map.volumes->for_each_change(find_table(previous, &ClusterMap::volumes), update_volume);
   map.volume_cuts->for_each_change(

@@ -31,6 +31,7 @@ class RequestRouter final : public ScheduledRequestHandler {
     bool needs_mark = false;
     mutable bool has_unreported_write = false;  // Belongs to MarkReporter.
     mutable VolumeWriters writers;
+    mutable LastWrites session_writes;  // Belongs to SoleWriterTable.
   };
 
   explicit RequestRouter(ShardContext& context);

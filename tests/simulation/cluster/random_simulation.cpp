@@ -79,6 +79,11 @@ ClusterOptions draw_cluster_options(uint64_t seed) {
   }
   if (random.draw_chance(0.2)) options.domain_count = random.draw_between(2U, 3U);
   if (seed % 4 < 2) options.client.min_listed_length = 1;
+  // Sole writers are then set and revoked all the time.
+  if (seed % 7 < 4) {
+    options.client.min_sole_writer_flush_rate = 1;
+    options.controller.min_sole_writer_duration = 0s;
+  }
   options.marks_final_state = seed % 13 != 0;
   options.has_unequal_disks = seed % 7 < 2;
   options.datagrams = draw_datagram_options(random);

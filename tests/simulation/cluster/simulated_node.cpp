@@ -46,6 +46,10 @@ class SimulatedNode::Instance final : public ControlPort {
     if (control_loop_ != nullptr) control_loop_->report_written_volumes(ids);
   }
 
+  void request_sole_writers(const SoleWriterRequests& requests) override {
+    if (control_loop_ != nullptr) control_loop_->request_sole_writers(requests);
+  }
+
   void report_slices(std::vector<SliceReport> reports) override {
     if (are_proposals_held_ || control_loop_ == nullptr) {
       ControlPort::report_slices(std::move(reports));

@@ -1,0 +1,64 @@
+// Lists the extents that a session has written since its last flush, for the volumes that it
+// flushes often.
+#pragma once
+
+#include <tsl/robin_map.h>
+
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "base/bytes.hpp"
+#include "base/hash.hpp"
+#include "base/types.hpp"
+
+namespace symblock {
+
+// What one flush covers.
+struct FlushScope {
+  VolumeId volume_id = 0;
+  uint64_t write_number = 0;  // Of the last write that had completed at its submission.
+  ByteVector payload;         // See wire/flush_listing.hpp. It is empty in a full flush.
+  uint64_t last_block = 0;    // In the last extent of `payload`, or 0.
+};
+
+class FlushTracker {
+ public:
+  // A volume is tracked while it has `min_flush_rate` flushes per second.
+  explicit FlushTracker(uint32_t min_flush_rate) : min_flush_rate_(min_flush_rate) {}
+
+  // Call it when a write or a trim ends, with any result.
+  void record_write(VolumeId volume_id, uint64_t offset, uint32_t length) {
+    if (const auto entry = volumes_.find(volume_id); entry != volumes_.end()) {
+      add_extents(entry.value(), offset, length);
+    }
+  }
+  FlushScope start_flush(VolumeId volume_id, Timestamp time, bool is_full);
+  // Call it for a flush that has succeeded, and whose last attempt had `map_version`.
+  void finish_flush(const FlushScope& scope, MapVersion map_version);
+
+ private:
+  struct WrittenExtent {
+    uint64_t index = 0;
+    uint64_t write_number = 0;  // Of its last write.
+  };
+  struct VolumeState {
+    std::vector<WrittenExtent> extents;
+    // If set, `extents` may lack the writes up to this number, so flushes are full.
+    std::optional<uint64_t> unlisted_write_number;
+    // The highest write_number of the flushes that have succeeded, and that flush's map version.
+    std::pair<uint64_t, MapVersion> last_flush;
+    bool is_flushed_often = false;
+    uint32_t flush_count = 0;  // Since count_start_time.
+    Timestamp count_start_time{};
+  };
+
+  void add_extents(VolumeState& volume, uint64_t offset, uint32_t length);
+  void update_flush_rate(VolumeState& volume, Timestamp time) const;
+
+  const uint32_t min_flush_rate_;
+  uint64_t write_number_ = 0;
+  tsl::robin_map<VolumeId, VolumeState, IntegerHash> volumes_;  // Those that have had a flush.
+};
+
+}  // namespace symblock

@@ -1,0 +1,22 @@
+// The optional payload of a kFlush, with which a volume's sole writer needs only some of the homes.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/types.hpp"
+
+namespace symblock {
+
+inline constexpr size_t kMaxFlushedExtentCount = 32;
+
+// Followed by up to kMaxFlushedExtentCount 8-byte indexes of extents. Those hold all writes and
+// trims that have completed in the session, and that none of its completed flushes has covered.
+struct FlushListingHeader {
+  // The map version with which the session sent the newest of those flushes.
+  MapVersion base_version = 0;
+  uint32_t reserved = 0;
+};
+static_assert(sizeof(FlushListingHeader) == 8);
+
+}  // namespace symblock

@@ -1,0 +1,78 @@
+#include "client/flush_tracker.hpp"
+
+#include <gtest/gtest.h>
+
+#include "wire/flush_listing.hpp"
+
+namespace symblock {
+namespace {
+
+class FlushTrackerTest : public testing::Test {
+ protected:
+  static constexpr VolumeId kVolumeId = 7;
+
+  FlushScope start_flush(Duration interval = std::chrono::milliseconds(1)) {
+    return tracker.start_flush(kVolumeId, time += interval, /*is_full=*/false);
+  }
+  void write_extent(uint64_t index) {
+    tracker.record_write(kVolumeId, index * kExtentSize, kBlockSize);
+  }
+  void reach_min_rate() {
+    for (int count = 0; count < 4; ++count) tracker.finish_flush(start_flush(), 1);
+  }
+  static std::vector<uint64_t> list_extents(const FlushScope& scope) {
+    ByteSpan payload = scope.payload;
+    EXPECT_TRUE(consume_value<FlushListingHeader>(payload));
+    std::vector<uint64_t> extents;
+    while (const auto extent = consume_value<uint64_t>(payload)) extents.push_back(*extent);
+    return extents;
+  }
+
+  FlushTracker tracker{4};
+  Timestamp time = std::chrono::hours(1);
+};
+
+TEST_F(FlushTrackerTest, RareFlushesAreFull) {
+  for (int count = 0; count < 16; ++count) {
+    write_extent(3);
+    const FlushScope scope = start_flush(std::chrono::milliseconds(500));
+    EXPECT_TRUE(scope.payload.empty());
+    tracker.finish_flush(scope, 1);
+  }
+}
+
+TEST_F(FlushTrackerTest, ExtentsStayListedUntilAFlushSucceeds) {
+  reach_min_rate();
+  write_extent(5);
+  tracker.record_write(kVolumeId, 2 * kExtentSize - kSectorSize, 2 * kSectorSize);
+  write_extent(5);
+  EXPECT_EQ(list_extents(start_flush()), (std::vector<uint64_t>{1, 2, 5}));
+  const FlushScope scope = start_flush();
+  write_extent(2);
+  tracker.finish_flush(scope, 1);
+  EXPECT_EQ(list_extents(start_flush()), std::vector<uint64_t>{2});
+}
+
+TEST_F(FlushTrackerTest, FlushesAreFullUntilOneCoversTheUnlistedExtents) {
+  reach_min_rate();
+  const FlushScope earlier_scope = start_flush();
+  for (uint64_t index = 0; index <= kMaxFlushedExtentCount; ++index) write_extent(index);
+  tracker.finish_flush(earlier_scope, 1);
+  const FlushScope scope = start_flush();
+  EXPECT_TRUE(scope.payload.empty());
+  write_extent(9);
+  tracker.finish_flush(scope, 1);
+  EXPECT_EQ(list_extents(start_flush()), std::vector<uint64_t>{9});
+}
+
+TEST_F(FlushTrackerTest, BaseVersionIsThatOfTheFlushThatCoveredTheLastWrite) {
+  reach_min_rate();
+  const FlushScope earlier_scope = start_flush();
+  write_extent(1);
+  tracker.finish_flush(start_flush(), 2);
+  tracker.finish_flush(earlier_scope, 3);
+  EXPECT_EQ(load_value<FlushListingHeader>(start_flush().payload.data()).base_version, 2);
+}
+
+}  // namespace
+}  // namespace symblock

@@ -44,23 +44,35 @@ class CacheRecovery {
     }
   }
 
-  [[nodiscard]] CachedSlice* find_slice(VolumeId volume_id, uint64_t block_index) const {
-    const RoutingKey key = get_routing_key(volume_id, block_index);
+  [[nodiscard]] std::optional<size_t> find_slice_index(RoutingKey key) const {
     const auto entry = std::ranges::lower_bound(slices_, key, {}, &CachedSlice::get_last_key);
-    return entry != slices_.end() && (*entry)->get_first_key() <= key ? entry->get() : nullptr;
+    if (entry == slices_.end() || (*entry)->get_first_key() > key) return std::nullopt;
+    return entry - slices_.begin();
   }
 
+  [[nodiscard]] CachedSlice* find_slice(VolumeId volume_id, uint64_t block_index) const {
+    const std::optional<size_t> index = find_slice_index(get_routing_key(volume_id, block_index));
+    return index ? slices_[*index].get() : nullptr;
+  }
+
+  // Slots are in no order, so filling each slice's index at once saves a cache miss per tree level.
   void recover_slots() {
+    std::vector<std::vector<BlockAddress>> dirty_blocks(slices_.size());
     for (Slot& slot : cache_.arena.get_slots()) {
       if (!slot.is_dirty() && slot.state != SlotState::kPending) continue;
-      CachedSlice* slice = find_slice(slot.address.volume_id, slot.address.block_index);
-      if (slice == nullptr) {
+      const std::optional<size_t> index = find_slice_index(slot.get_key());
+      if (!index) {
         cache_.arena.release(slot);
       } else if (slot.state == SlotState::kPending) {
-        pending_slots_[{slice->get_first_key(), slot.version}].push_back(&slot);
+        pending_slots_[{slices_[*index]->get_first_key(), slot.version}].push_back(&slot);
       } else {
-        slice->dirty_.push_back(slot);
-        slice->dirty_index_.add_block(slot.address);
+        slices_[*index]->dirty_.push_back(slot);
+        dirty_blocks[*index].push_back(slot.address);
+      }
+    }
+    for (size_t index = 0; index < slices_.size(); ++index) {
+      for (const BlockAddress& address : std::exchange(dirty_blocks[index], {})) {
+        slices_[index]->dirty_index_.add_block(address);
       }
     }
   }

@@ -10,6 +10,19 @@
 #include "cache/control_cell.hpp"
 
 namespace symblock {
+namespace {
+
+// In slots. Recovery reads the headers in order, and their buckets and chains at random.
+constexpr size_t kPrefetchDistance = 16;
+
+template <typename Element>
+void resize_on_huge_pages(std::vector<Element>& elements, size_t count) {
+  elements.reserve(count);
+  advise_huge_pages(elements.data(), elements.capacity() * sizeof(Element));
+  elements.resize(count);
+}
+
+}  // namespace
 
 std::span<StoredSlot> locate_slots(MutableByteSpan region) {
   return {reinterpret_cast<StoredSlot*>(region.data()),
@@ -33,17 +46,19 @@ bool read_dirty_block(MutableByteSpan region, const ListedBlock& block, std::byt
 
 SlotArena::SlotArena(MutableByteSpan region)
     : stored_slots_(locate_slots(region)),
-      data_(region.last(stored_slots_.size() * kBlockSize).data()),
-      buckets_(std::bit_ceil(stored_slots_.size())) {
+      data_(region.last(stored_slots_.size() * kBlockSize).data()) {
   SYMBLOCK_CHECK(stored_slots_.size() <= INT32_MAX);
+  resize_on_huge_pages(buckets_, std::bit_ceil(stored_slots_.size()));
   for (size_t index = 0; index < buckets_.size(); ++index) {
     buckets_[index] = make_link(index, SlotLink::kEnd);
   }
-  slots_.reserve(stored_slots_.size());
-  advise_huge_pages(slots_.data(), slots_.capacity() * sizeof(Slot));
-  slots_.resize(stored_slots_.size());
+  resize_on_huge_pages(slots_, stored_slots_.size());
   free_slots_.reserve(slots_.size());
   for (size_t index = slots_.size(); index-- > 0;) {
+    if (index >= 2 * kPrefetchDistance) {
+      prefetch_bucket(stored_slots_[index - 2 * kPrefetchDistance].identity.address);
+      prefetch_slot(stored_slots_[index - kPrefetchDistance].identity.address);
+    }
     Slot& slot = slots_[index];
     StoredSlot& stored = stored_slots_[index];
     stored.tag.initialize();  // check_cache_region refuses a file that needs this.

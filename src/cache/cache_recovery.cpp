@@ -71,6 +71,7 @@ class CacheRecovery {
       }
     }
     for (size_t index = 0; index < slices_.size(); ++index) {
+      std::ranges::sort(dirty_blocks[index]);
       for (const BlockAddress& address : std::exchange(dirty_blocks[index], {})) {
         slices_[index]->dirty_index_.add_block(address);
       }

@@ -44,7 +44,9 @@ size_t count_volume_blocks(const RecordHeader& header) {
 }  // namespace
 
 CachedSlice::CachedSlice(ShardCache& cache, RoutingKey first_key, RoutingKey last_key)
-    : CachedSlice(cache, cache.cells.store_slice({first_key, last_key, 0})) {}
+    : CachedSlice(cache, cache.cells.store_slice({first_key, last_key, 0})) {
+  has_dropped_slots_ = cache.arena.has_dropped_slots(first_key, last_key);
+}
 
 CachedSlice::CachedSlice(ShardCache& cache, CellTable::Handle handle)
     : cache_(cache),
@@ -116,6 +118,9 @@ void CachedSlice::prefetch_replaced_slot() const {
 }
 
 void CachedSlice::commit_record(LogRecord& record, bool is_in_pool) {
+  for (uint32_t index = 0; has_dropped_slots_ && index < record.header.block_count; ++index) {
+    release_dropped_versions({record.header.volume_id, record.header.first_block + index});
+  }
   if (const SnapshotCuts cuts = cache_.get_cuts(record.header.volume_id); !cuts.empty()) {
     preserve_replaced_blocks(record.header, cuts);
   }
@@ -170,12 +175,18 @@ void CachedSlice::publish_slot(Slot& slot, bool is_clean) {
 void CachedSlice::insert_dirty_slot(Slot& slot) {
   auto position = dirty_.end();
   if (!dirty_.empty() && dirty_.back().version > slot.version) {
-    if (slot.version <= dirty_.front().version) {
-      position = dirty_.begin();
-    } else if (Slot* hint = find_dirty_slot(last_inserted_address_);
-               hint != nullptr && hint != &slot && hint->version >= slot.version) {
-      position = dirty_.iterator_to(*hint);
+    // The search starts at the nearest of the last insertion and the two ends.
+    const auto get_distance = [&](const Slot& other) {
+      return std::max(other.version, slot.version) - std::min(other.version, slot.version);
+    };
+    Slot* start = get_distance(dirty_.front()) <= get_distance(dirty_.back()) ? &dirty_.front()
+                                                                              : &dirty_.back();
+    if (Slot* hint = find_dirty_slot(last_inserted_address_);
+        hint != nullptr && hint != &slot && get_distance(*hint) < get_distance(*start)) {
+      start = hint;
     }
+    position = dirty_.iterator_to(*start);
+    while (position->version < slot.version) ++position;
     while (position != dirty_.begin() && std::prev(position)->version > slot.version) --position;
     last_inserted_address_ = slot.address;
   }
@@ -183,6 +194,7 @@ void CachedSlice::insert_dirty_slot(Slot& slot) {
 }
 
 Slot* CachedSlice::find_dirty_slot(const BlockAddress& address) const {
+  if (may_have_dropped_versions(address)) return nullptr;
   Slot* slot = cache_.arena.find(address);
   return slot != nullptr && slot->state == SlotState::kDirty && is_in_range(address) ? slot
                                                                                      : nullptr;
@@ -255,7 +267,6 @@ void CachedSlice::truncate_log(WriteVersion last_version) {
 }
 
 void CachedSlice::add_committed(const RecordView& record) {
-  release_dropped_slots();
   const RecordHeader& header = record.header;
   for (uint32_t index = 0; index < header.get_data_block_count(); ++index) {
     Slot& slot = cache_.arena.allocate();
@@ -269,7 +280,7 @@ void CachedSlice::add_committed(const RecordView& record) {
 
 // The same version is replaced, because keep_listed_blocks may have kept it damaged.
 void CachedSlice::add_committed_slot(Slot& slot, const ListedBlock& block) {
-  release_dropped_slots();
+  release_dropped_versions(block.address);
   const bool is_preserved = block.is_preserved != 0 &&
                             !is_auxiliary_block(block.address.block_index) &&
                             is_rule_enabled("copy_preserved_state");
@@ -296,19 +307,14 @@ std::vector<ListedBlock> CachedSlice::list_blocks() const {
   for (const auto& [address, entry] : control_cells_) {
     blocks.push_back({address, entry.value.version});
   }
-  for (const Slot& slot : dirty_) {
-    const auto slot_index = static_cast<uint32_t>(&slot - cache_.arena.get_slots().data());
-    blocks.push_back({slot.address, slot.version, slot.checksum, slot_index,
-                      slot.state == SlotState::kPreserved});
-  }
+  for (const Slot& slot : dirty_) blocks.push_back(cache_.arena.describe_slot(slot));
   return blocks;
 }
 
 // Dropping a slot changes nothing in the file until it is released.
 void CachedSlice::keep_listed_blocks(std::span<const ListedBlock> blocks) {
   if (is_rule_enabled("resync.drop_clean_blocks")) dirty_.splice(dirty_.end(), clean_);
-  cache_.arena.drop_slots(get_first_key(), get_last_key(), dirty_, get_dirty_count());
-  dirty_index_.clear();
+  drop_slots();
   auto unlisted_cells = std::exchange(control_cells_, {});
   std::vector<std::pair<Slot*, SlotState>> changed_states;
   for (const ListedBlock& block : blocks) {
@@ -354,6 +360,23 @@ Slot* CachedSlice::reclaim_listed_slot(const ListedBlock& block) {
   return slot;
 }
 
+void CachedSlice::reclaim_dropped_block(const ListedBlock& block, bool may_reclaim) {
+  if (!may_have_dropped_versions(block.address) || !is_in_range(block.address)) return;
+  Slot* slot = is_rule_enabled("resync.compare_versions")
+                   ? cache_.arena.find_version(block.address, block.version)
+                   : cache_.arena.find(block.address);
+  if (!may_reclaim || slot == nullptr || !slot->is_dirty()) {
+    return cache_.arena.release_dropped_versions(block.address);
+  }
+  cache_.arena.release_dropped_versions(block.address, slot);
+  cache_.arena.reclaim_slot(*slot);
+  if (slot->state != block.get_state() && is_rule_enabled("resync.adopt_listed_state")) {
+    cache_.arena.store_slot(*slot, block.get_state());
+  }
+  dirty_index_.add_block(block.address);
+  insert_dirty_slot(*slot);
+}
+
 void CachedSlice::add_clean(const BlockAddress& address, ByteSpan block, uint32_t checksum) {
   release_dropped_slots();
   Slot& slot = allocate_slot(address, 0);
@@ -387,11 +410,13 @@ void CachedSlice::release_clean_slots() {
   clean_.clear_and_dispose([&](Slot* slot) { cache_.arena.release(*slot); });
 }
 
-void CachedSlice::mark_clean_through(WriteVersion version) {
+bool CachedSlice::mark_clean_through(WriteVersion version, size_t max_count) {
   while (!dirty_.empty() && dirty_.front().version <= version) {
+    if (max_count-- == 0) return false;
     dirty_.front().use_count = 0;
     mark_clean(dirty_.front());
   }
+  return true;
 }
 
 std::unique_ptr<CachedSlice> CachedSlice::split_at(RoutingKey key) {
@@ -407,6 +432,7 @@ std::unique_ptr<CachedSlice> CachedSlice::split_at(RoutingKey key) {
   std::unique_ptr<CachedSlice> next(new CachedSlice(
       cache_, cache_.cells.store_slice({key, range_.last_key, range_.shared_version})));
   store_range_field(&SliceCell::last_key, key - 1);
+  next->has_dropped_slots_ = has_dropped_slots_;
   next->last_version_ = last_version_;
   next->pool_loss_version_ = pool_loss_version_;
   next->markers_ = markers_;
@@ -454,8 +480,26 @@ void CachedSlice::clear() {
   for (const auto& [address, entry] : std::exchange(control_cells_, {}))
     cache_.cells.release(entry.handle);
   dirty_.splice(dirty_.end(), clean_);
+  drop_slots();
+}
+
+void CachedSlice::drop_slots() {
+  has_dropped_slots_ |= !dirty_.empty();
   cache_.arena.drop_slots(get_first_key(), get_last_key(), dirty_, get_dirty_count());
-  dirty_index_.clear();
+  if (get_dirty_count() != 0) cache_.dropped_groups.push_back(dirty_index_.clear());
+}
+
+bool CachedSlice::release_dropped_slots(size_t max_count) {
+  if (has_dropped_slots_) {
+    cache_.arena.release_dropped_range(get_first_key(), get_last_key(), max_count);
+    has_dropped_slots_ = cache_.arena.has_dropped_slots(get_first_key(), get_last_key());
+  }
+  return !has_dropped_slots_;
+}
+
+// A clean slot may be this copy's own, which no read needs.
+void CachedSlice::release_dropped_versions(const BlockAddress& address) {
+  if (may_have_dropped_versions(address)) cache_.arena.release_dropped_versions(address);
 }
 
 void CachedSlice::discard() {

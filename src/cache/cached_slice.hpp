@@ -54,6 +54,7 @@ class CachedSlice {
     return dirty_index_.get_data_block_count() + logged_block_count_;
   }
   [[nodiscard]] const DirtyBlockIndex& get_dirty_index() const { return dirty_index_; }
+  [[nodiscard]] SlotArena& get_arena() const { return cache_.arena; }
   [[nodiscard]] RecordList& get_log() { return log_; }
   // Oldest version first, with the preserved ones.
   [[nodiscard]] const SlotList& get_dirty_slots() const { return dirty_; }
@@ -72,7 +73,6 @@ class CachedSlice {
   // Appends a record. `fill_block(uint32_t index, MutableByteSpan block)` writes one of its blocks
   // and returns the checksum. Clean blocks may be evicted before it runs.
   LogRecord& append(const RecordHeader& header, auto&& fill_block) {
-    release_dropped_slots();
     LogRecord& record = cache_.records.acquire();
     for (uint32_t index = 0; index < header.get_data_block_count(); ++index) {
       Slot& slot = allocate_slot({header.volume_id, header.first_block + index}, header.version);
@@ -117,12 +117,16 @@ class CachedSlice {
   // Keeps only the dirty and control blocks that another copy's list_blocks has at the same
   // version, and takes back such blocks of dropped copies. A crash meanwhile loses none of those.
   void keep_listed_blocks(std::span<const ListedBlock> blocks);
+  // For an incomplete copy. Takes back a dropped copy's slot of `block` if `may_reclaim` is true,
+  // and releases the other dropped versions of that address.
+  void reclaim_dropped_block(const ListedBlock& block, bool may_reclaim);
   // Caches a block that is not cached and was read from the pool.
   void add_clean(const BlockAddress& address, ByteSpan block, uint32_t checksum);
   // May release `slot`.
   void mark_clean(Slot& slot);
-  // For a mirror. Nothing reads its clean blocks, so they are the first to be evicted.
-  void mark_clean_through(WriteVersion version);
+  // For a mirror. Nothing reads its clean blocks, so they are the first to be evicted. Returns
+  // false if it has stopped after `max_count` blocks.
+  bool mark_clean_through(WriteVersion version, size_t max_count = SIZE_MAX);
   void release_clean_slots();
   // The pool may have lost the blocks below `version`, so none of them stays cached as clean.
   void set_pool_loss_version(WriteVersion version);
@@ -136,11 +140,9 @@ class CachedSlice {
   void clear();
   // Drops the contents and frees the range. The copy must then be destroyed.
   void discard();
-  // Releases the dropped blocks of this range, which a lookup in the arena would otherwise find.
-  // Everything that adds to the copy calls it, so recovery never takes them for this copy's.
-  void release_dropped_slots() {
-    cache_.arena.release_dropped_range(range_.first_key, range_.last_key);
-  }
+  // Releases up to `max_count` dropped blocks of this range, and returns whether none is left. A
+  // lookup in the arena would find them, and so would a recovery, so a complete copy has none.
+  bool release_dropped_slots(size_t max_count = SIZE_MAX);
 
  private:
   friend class CacheRecovery;
@@ -162,6 +164,13 @@ class CachedSlice {
   void preserve_replaced_blocks(const RecordHeader& header, SnapshotCuts cuts);
   void publish_slot(Slot& slot, bool is_clean);
   void release_dirty_slot(Slot& slot);
+  void drop_slots();
+  // Whether the arena may have slots of `address` that belong to a dropped copy. If so, it has no
+  // dirty one of this copy.
+  [[nodiscard]] bool may_have_dropped_versions(const BlockAddress& address) const {
+    return has_dropped_slots_ && !dirty_index_.has_block(address);
+  }
+  void release_dropped_versions(const BlockAddress& address);
   // Takes back the dropped slot of `block`. Returns null if there is none.
   Slot* reclaim_listed_slot(const ListedBlock& block);
   void insert_dirty_slot(Slot& slot);
@@ -173,7 +182,8 @@ class CachedSlice {
 
   ShardCache& cache_;
   Cell* cell_;
-  SliceCell range_;  // What cell_ has, unless the file is damaged.
+  SliceCell range_;                 // What cell_ has, unless the file is damaged.
+  bool has_dropped_slots_ = false;  // The arena may have some in the range.
   RecordList log_;
   size_t logged_block_count_ = 0;  // Without auxiliary blocks.
   WriteVersion last_version_ = 0;

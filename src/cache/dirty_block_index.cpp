@@ -30,6 +30,11 @@ std::vector<BlockAddress> list_blocks(auto group, auto end_group) {
 
 }  // namespace
 
+bool DirtyBlockIndex::has_block(const BlockAddress& address) const {
+  const auto group = groups_.find(get_group_address(address));
+  return group != groups_.end() && (group->second & get_block_mask(address)) != 0;
+}
+
 std::vector<VolumeId> DirtyBlockIndex::list_volumes() const {
   std::vector<VolumeId> volume_ids;
   for (auto group = groups_.begin(); group != groups_.end();
@@ -94,11 +99,11 @@ void DirtyBlockIndex::move_blocks(RoutingKey first_key, DirtyBlockIndex& target)
   }
 }
 
-void DirtyBlockIndex::clear() {
+DirtyBlockIndex::GroupMap DirtyBlockIndex::clear() {
   for (const VolumeId volume_id : list_volumes()) volume_index_.erase({volume_id, first_key_});
-  groups_.clear();
   extra_versions_.clear();
   block_count_ = data_block_count_ = 0;
+  return std::exchange(groups_, {});
 }
 
 }  // namespace symblock

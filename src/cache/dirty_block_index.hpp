@@ -20,11 +20,15 @@ using DirtyVolumeIndex = absl::btree_set<std::pair<VolumeId, RoutingKey>>;
 // Each dirty version of a block is added, removed and counted separately, and listed once.
 class DirtyBlockIndex {
  public:
+  // The first address of 64 aligned blocks, and a bit for each dirty one.
+  using GroupMap = absl::btree_map<BlockAddress, uint64_t>;
+
   DirtyBlockIndex(DirtyVolumeIndex& volume_index, RoutingKey first_key)
       : volume_index_(volume_index), first_key_(first_key) {}
 
   [[nodiscard]] size_t get_block_count() const { return block_count_; }
   [[nodiscard]] size_t get_data_block_count() const { return data_block_count_; }
+  [[nodiscard]] bool has_block(const BlockAddress& address) const;
   [[nodiscard]] std::vector<VolumeId> list_volumes() const;
   // In ascending order, without auxiliary blocks.
   [[nodiscard]] std::vector<BlockAddress> list_data_blocks(VolumeId volume_id) const;
@@ -38,12 +42,10 @@ class DirtyBlockIndex {
   void remove_block(const BlockAddress& address);
   // Moves the blocks whose routing key is at least `first_key` to `target`.
   void move_blocks(RoutingKey first_key, DirtyBlockIndex& target);
-  void clear();
+  // Returns the former entries, so that the caller can free them in steps.
+  GroupMap clear();
 
  private:
-  // The first address of 64 aligned blocks, and a bit for each dirty one.
-  using GroupMap = absl::btree_map<BlockAddress, uint64_t>;
-
   [[nodiscard]] bool is_only_group_of_volume(GroupMap::const_iterator group) const;
 
   GroupMap groups_;

@@ -93,6 +93,19 @@ struct ShardCache {
     if (logged_requests.bucket_count() > 4 * bucket_count) logged_requests.rehash(bucket_count);
   }
 
+  // Frees some of the slots and index entries of dropped copies. Call it periodically.
+  void release_dropped_batch() {
+    constexpr size_t kMaxGroupCount = 4096;
+    arena.release_dropped_batch();
+    for (size_t count = kMaxGroupCount; count != 0 && !dropped_groups.empty();) {
+      DirtyBlockIndex::GroupMap& groups = dropped_groups.back();
+      const size_t erased_count = std::min(count, groups.size());
+      groups.erase(groups.begin(), std::next(groups.begin(), static_cast<ptrdiff_t>(erased_count)));
+      if (groups.empty()) dropped_groups.pop_back();
+      count -= erased_count;
+    }
+  }
+
   // Whether `slot_count` more slots leave the reserve for cell pages intact.
   [[nodiscard]] bool can_allocate(size_t slot_count) const {
     return arena.get_used_count() + slot_count + arena.get_capacity() / 64 + 3 <=
@@ -117,6 +130,7 @@ struct ShardCache {
   tsl::robin_map<RequestKey, uint32_t, RequestKeyHash> logged_requests;
   ObjectPool<LogRecord> records;
   DirtyVolumeIndex dirty_volumes;
+  std::vector<DirtyBlockIndex::GroupMap> dropped_groups;
   // A flat copy of the map's table, which commits need. It lacks the volumes without snapshots.
   tsl::robin_map<VolumeId, std::vector<SnapshotCut>, IntegerHash> volume_cuts;
 };

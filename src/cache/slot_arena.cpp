@@ -266,11 +266,23 @@ void SlotArena::release_dropped_slot(Slot& slot) {
   release(slot);
 }
 
-void SlotArena::release_overlapping_ranges(RoutingKey first_key, RoutingKey last_key) {
+bool SlotArena::has_dropped_slots(RoutingKey first_key, RoutingKey last_key) const {
+  return std::ranges::any_of(dropped_ranges_, [&](const DroppedRange& range) {
+    return range.has_slots_in(first_key, last_key);
+  });
+}
+
+void SlotArena::release_dropped_range(RoutingKey first_key, RoutingKey last_key, size_t max_count) {
   for (DroppedRange& range : dropped_ranges_) {
-    if (range.first_key > last_key || range.last_key < first_key) continue;
-    while (!range.slots.empty()) release_dropped_slot(range.slots.front());
+    for (; max_count != 0 && range.has_slots_in(first_key, last_key); --max_count) {
+      release_dropped_slot(range.slots.front());
+    }
   }
+}
+
+void SlotArena::release_dropped_versions(const BlockAddress& address, const Slot* kept) {
+  const auto is_released = [kept](const Slot& slot) { return &slot != kept; };
+  while (Slot* slot = get_linked_slot(find_link(address, is_released))) release_dropped_slot(*slot);
 }
 
 void SlotArena::release_dropped_slots(size_t count) {

@@ -1,6 +1,7 @@
 // A shard's cache region: self-describing block slots, their index, and eviction.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <boost/container/small_vector.hpp>
 #include <cstdint>
@@ -136,6 +137,17 @@ class SlotArena {
     return get_linked_slot(
         find_link(address, [version](const Slot& slot) { return slot.version == version; }));
   }
+  [[nodiscard]] ListedBlock describe_slot(const Slot& slot) const {
+    return {slot.address, slot.version, slot.checksum, static_cast<uint32_t>(&slot - slots_.data()),
+            slot.state == SlotState::kPreserved};
+  }
+  // Returns the slot for which describe_slot has returned `block`, if it still has that as dirty.
+  Slot* find_dirty_slot(const ListedBlock& block) {
+    Slot& slot = slots_[block.slot_index];
+    return slot.is_dirty() && slot.address == block.address && slot.version == block.version
+               ? &slot
+               : nullptr;
+  }
   // Returns the block's dirty and preserved slots, in no particular order.
   boost::container::small_vector<Slot*, 4> list_dirty_versions(const BlockAddress& address);
 
@@ -181,19 +193,22 @@ class SlotArena {
   void release(Slot& slot);
 
   // Takes over the slots of a dropped copy in constant time. They count as free at once, but stay
-  // in the index and in the file until they are released. Nothing may use their range until then.
+  // in the index and in the file until they are released.
   void drop_slots(RoutingKey first_key, RoutingKey last_key, SlotList& slots, size_t dirty_count);
   // Takes back a dirty slot from its dropped range.
   void reclaim_slot(Slot& slot) {
     slot.list_hook.unlink();
     --dropped_dirty_count_;
   }
-  // Releases the dropped slots of every range that overlaps the given one.
-  void release_dropped_range(RoutingKey first_key, RoutingKey last_key) {
-    if (!dropped_ranges_.empty()) release_overlapping_ranges(first_key, last_key);
+  [[nodiscard]] bool has_dropped_slots(RoutingKey first_key, RoutingKey last_key) const;
+  // Releases up to `max_count` dropped slots of the ranges that overlap the given one.
+  void release_dropped_range(RoutingKey first_key, RoutingKey last_key, size_t max_count);
+  // Releases the indexed slots of `address` other than `kept`. Its dirty ones must be dropped.
+  void release_dropped_versions(const BlockAddress& address, const Slot* kept = nullptr);
+  // Releases dropped slots, up to 1/2048 of the capacity and at most 1,024. Call it periodically.
+  void release_dropped_batch() {
+    release_dropped_slots(std::min<size_t>((slots_.size() / 2048) + 1, 1024));
   }
-  // Releases dropped slots, up to 1/2048 of the capacity. Call it periodically.
-  void release_dropped_batch() { release_dropped_slots((slots_.size() / 2048) + 1); }
 
   // Rewrites the stored header of `slot` if it is damaged. Aborts if `slot` itself is, since the
   // next start rebuilds it from the stored one.
@@ -215,6 +230,10 @@ class SlotArena {
     RoutingKey first_key;
     RoutingKey last_key;
     SlotList slots;
+
+    [[nodiscard]] bool has_slots_in(RoutingKey first, RoutingKey last) const {
+      return first_key <= last && last_key >= first && !slots.empty();
+    }
   };
 
   // The blocks of an extent get adjacent buckets, so large requests touch few cache lines.
@@ -259,7 +278,6 @@ class SlotArena {
   }
 
   void link_slot(SlotLink& link, Slot& slot);
-  void release_overlapping_ranges(RoutingKey first_key, RoutingKey last_key);
   void release_dropped_slots(size_t count);
   void release_dropped_slot(Slot& slot);
   void evict_slot();

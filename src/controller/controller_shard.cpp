@@ -168,7 +168,7 @@ class ControllerShard::Implementation final : public MessageHandler {
     context_.flusher.handle_tick();
     context_.cut_gate.handle_tick();
     if (context_.snapshot_reporter.handle_tick()) timer_.record_activity();
-    context_.cache.arena.release_dropped_batch();
+    context_.cache.release_dropped_batch();
     scrub_cache();
     context_.cache.shrink_logged_requests();
     context_.destage_scheduler.handle_tick();
@@ -232,6 +232,7 @@ class ControllerShard::Implementation final : public MessageHandler {
         is_rule_enabled("run_blocked_homes_first"))
       run_homes();
     context_.router.finish_batch();
+    run_next_step();
     context_.flusher.start_rounds();
     context_.listing_queue.start_listings();
     run_homes();
@@ -250,6 +251,13 @@ class ControllerShard::Implementation final : public MessageHandler {
     if (!context_.ticking_homes.empty() || !context_.sync_scheduler.is_idle()) {
       timer_.record_activity();
     }
+  }
+
+  void run_next_step() {
+    auto& steps = context_.unfinished_steps;
+    if (steps.empty()) return;
+    if (steps.front()()) steps.pop_front();
+    if (!steps.empty()) context_.request_batch();
   }
 
   void run_homes() {

@@ -33,6 +33,9 @@ struct ControllerOptions {
   // Writes wait for the next map version beyond this count. The rest of the counter's range is for
   // the writes in progress.
   uint64_t max_write_counter = uint64_t{3} << (kWriteCounterBits - 2);
+  // A step of listing, cleaning or releasing a slice's blocks visits this many, at up to 0.5 us
+  // each.
+  size_t step_block_count = 512;
   uint32_t memory_divisor = 1;  // Of the limits of MemoryBudget, for simulations of small loads.
 };
 

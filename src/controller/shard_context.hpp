@@ -1,6 +1,8 @@
 // The components of a controller shard, which all run on its event loop and refer to each other.
 #pragma once
 
+#include <deque>
+#include <functional>
 #include <map>
 #include <memory>
 #include <string>
@@ -58,6 +60,13 @@ struct ShardContext {
     reactor.post([] {});
   }
 
+  // Runs `step` now, and then in later batches until it returns true. A batch runs one such step.
+  void run_in_steps(std::function<bool()> step) {
+    if (step()) return;
+    unfinished_steps.push_back(std::move(step));
+    request_batch();
+  }
+
   [[nodiscard]] bool is_space_low() const {
     return destage_scheduler.is_cache_under_pressure() &&
            cache.arena.get_used_count() >= cache.arena.get_capacity() * 70 / 100;
@@ -113,6 +122,7 @@ struct ShardContext {
   // The homes that may have to retry something. It includes those that are inactive, are
   // unmirrored or have inherited records.
   std::vector<HomePointer> ticking_homes;
+  std::deque<std::function<bool()>> unfinished_steps;
   DestageScheduler destage_scheduler{*this};
   SyncScheduler sync_scheduler{*this};
   ShardFlusher flusher{*this};

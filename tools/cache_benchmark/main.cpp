@@ -1,4 +1,4 @@
-// Times the cache operations whose cost grows with a shard's size, each of which blocks its event
+// Times the cache operations whose cost grows with a shard's size. Each step blocks the event
 // loop. Payloads are never touched, so a shard needs only the RAM of its metadata, about 2%.
 #include <fmt/core.h>
 #include <sys/mman.h>
@@ -9,20 +9,37 @@
 #include <random>
 
 #include "cache/cached_slice.hpp"
+#include "cache/dirty_block_cursor.hpp"
 
 namespace symblock {
 namespace {
 
 constexpr double kDirtyFraction = 0.6;
+constexpr size_t kStepBlockCount = 512;  // As in ControllerOptions.
 
 using Slices = std::vector<std::unique_ptr<CachedSlice>>;
 
+// Calls `run_step` until it returns true.
+void print_steps(const char* name, const auto& run_step) {
+  using Milliseconds = std::chrono::duration<double, std::milli>;
+  Milliseconds total_time{};
+  Milliseconds max_time{};
+  for (bool is_finished = false; !is_finished;) {
+    const auto start_time = std::chrono::steady_clock::now();
+    is_finished = run_step();
+    const Milliseconds time = std::chrono::steady_clock::now() - start_time;
+    total_time += time;
+    max_time = std::max(max_time, time);
+  }
+  fmt::print("{:<38}{:>10.3f} ms, longest step {:>9.3f} ms\n", name, total_time.count(),
+             max_time.count());
+}
+
 void print_duration(const char* name, const auto& operation) {
-  const auto start_time = std::chrono::steady_clock::now();
-  operation();
-  const std::chrono::duration<double, std::milli> time =
-      std::chrono::steady_clock::now() - start_time;
-  fmt::print("{:<42}{:>10.3f} ms\n", name, time.count());
+  print_steps(name, [&] {
+    operation();
+    return true;
+  });
 }
 
 // Random 4 KiB writes scatter each slice's slots over the whole cache.
@@ -51,17 +68,19 @@ void run_benchmark(MutableByteSpan region, uint32_t slice_count) {
   auto cache = std::make_unique<ShardCache>(region);
   Slices slices = fill_cache(*cache, slice_count);
   fmt::print("{} dirty blocks per slice\n", slices[0]->get_dirty_count());
-  std::vector<BlockAddress> addresses;
-  print_duration("List one slice's dirty blocks", [&] {
-    for (const Slot& slot : slices[0]->get_dirty_slots()) addresses.push_back(slot.address);
+  DirtyBlockCursor cursor(*slices[0], DirtyBlockCursor::Order::kOldestFirst);
+  print_steps("List one slice's dirty blocks", [&] {
+    cursor.list_next_blocks(kStepBlockCount);
+    return cursor.is_finished();
   });
+  print_steps("Mark one mirror's blocks clean",
+              [&] { return slices[2]->mark_clean_through(UINT64_MAX, kStepBlockCount); });
   print_duration("Split one slice", [&] {
     slices.push_back(slices[1]->split_at(slices[1]->get_last_key() - kBlocksPerExtent + 1));
   });
-  print_duration("Drop one copy and reuse its range", [&] {
-    slices[0]->clear();
-    slices[0]->release_dropped_slots();
-  });
+  print_duration("Drop one copy", [&] { slices[0]->clear(); });
+  print_steps("Release its blocks for a new copy",
+              [&] { return slices[0]->release_dropped_slots(kStepBlockCount); });
   slices.clear();
   cache.reset();
   print_duration("Recover the cache after a restart", [&] {
@@ -72,7 +91,7 @@ void run_benchmark(MutableByteSpan region, uint32_t slice_count) {
     for (const auto& slice : slices) slice->discard();
   });
   print_duration("Release one tick's share of their blocks",
-                 [&] { cache->arena.release_dropped_batch(); });
+                 [&] { cache->release_dropped_batch(); });
 }
 
 }  // namespace

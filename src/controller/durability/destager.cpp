@@ -92,19 +92,29 @@ void Destager::check_deadline() {
     return;
   }
   age_pass_start_time_ = now;
-  // A stored payload needs two replicas for its deletion. Most end before the next pass.
-  const WriteVersion old_version = std::exchange(age_pass_version_, home_.cache.get_last_version());
-  std::vector<BlockAddress> blocks;
-  blocks.reserve(home_.cache.get_dirty_count());
-  for (const Slot& slot : home_.cache.get_dirty_slots()) {
-    if (!is_auxiliary_block(slot.address.block_index) || slot.version <= old_version ||
+  age_listing_.reset(new AgeListing{
+      .cursor = {home_.cache, DirtyBlockCursor::Order::kOldestFirst},
+      .old_version = std::exchange(age_pass_version_, home_.cache.get_last_version())});
+  age_listing_->blocks.reserve(home_.cache.get_dirty_count());
+  home_.shard.run_in_steps([this, home = HomePointer(&home_.get_home())] {
+    return home->is_closed() || list_aged_blocks();
+  });
+}
+
+bool Destager::list_aged_blocks() {
+  auto& [cursor, old_version, blocks] = *age_listing_;
+  for (const ListedBlock& block : cursor.list_next_blocks(home_.shard.options.step_block_count)) {
+    // A stored payload needs two replicas for its deletion. Most end before the next pass.
+    if (!is_auxiliary_block(block.address.block_index) || block.version <= old_version ||
         !is_rule_enabled("keep_new_payloads")) {
-      blocks.push_back(slot.address);
+      blocks.push_back(block.address);
     }
   }
+  if (!cursor.is_finished()) return false;
   std::ranges::reverse(blocks);
-  start_pass(std::move(blocks));
+  start_pass(std::move(std::exchange(age_listing_, nullptr)->blocks));
   writer_.release_tombstones();
+  return true;
 }
 
 // Only a finished pass moves the deadline, so the next home continues one that is interrupted.
@@ -119,7 +129,7 @@ void Destager::finish_age_pass() {
 }
 
 void Destager::advance_pass() {
-  if (age_pass_start_time_ && pass_->is_finished()) finish_age_pass();
+  if (age_pass_start_time_ && !age_listing_ && pass_->is_finished()) finish_age_pass();
   // Recovering slices are urgent already, and are ordered by the requests that wait for them.
   if (!pass_->blocks.empty() && home_.shard.reactor.get_time() >= overdue_time_ &&
       !home_.slice.is_recovering && is_rule_enabled("promote_overdue_destage")) {

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "cache/dirty_block_cursor.hpp"
 #include "controller/durability/durable_writer.hpp"
 #include "controller/request/scheduler.hpp"
 
@@ -54,6 +55,14 @@ class Destager {
  private:
   using BlockVersions = std::vector<std::pair<BlockAddress, WriteVersion>>;
 
+  struct AgeListing {
+    DirtyBlockCursor cursor;
+    WriteVersion old_version = 0;  // The last record before the previous pass by age.
+    std::vector<BlockAddress> blocks;
+  };
+
+  // Returns true once it has started the pass.
+  bool list_aged_blocks();
   std::vector<const Slot*> take_slots(DestagePass& pass, size_t max_block_count);
   void mark_blocks_clean(const BlockVersions& blocks);
   void finish_age_pass();
@@ -65,6 +74,7 @@ class Destager {
   PassPointer pass_;
   Timestamp overdue_time_{};  // From then on, the pass has the priority of a flush.
   std::optional<Timestamp> age_pass_start_time_;  // While the pass has every block of that time.
+  std::unique_ptr<AgeListing> age_listing_;       // Until that pass has its blocks.
   WriteVersion age_pass_version_ = 0;             // The last record before the newest pass by age.
 };
 

@@ -81,11 +81,21 @@ bool CopyReceiver::add_records(Channel& channel, CachedSlice& cache, ByteSpan re
   return true;
 }
 
+void CopyReceiver::keep_listed_blocks(CachedSlice& cache, std::span<const ListedBlock> blocks) {
+  resolve_log(cache);
+  if (is_rule_enabled("clear_at_sync_begin")) cache.keep_listed_blocks(blocks);
+  if (cache.get_dirty_count() != 0) record_probe("mirror.listed_blocks_kept");
+  // Dropped blocks count as free space, which other records may have taken.
+  if (cache.get_shared_version() == 0 && context_.count_free_mirror_slots() == 0) cache.clear();
+  context_.has_new_space = true;
+}
+
 bool CopyReceiver::handle_compare(Channel& channel, const Message& message) {
   ByteSpan body = message.body;
   const auto request = consume_value<IoRequest>(body);
   const auto header = consume_value<SyncHeader>(body);
-  if (!request || !header) return false;
+  const auto is_last = consume_value<uint8_t>(body);
+  if (!request || !header || !is_last) return false;
   std::vector<ListedBlock> blocks = std::exchange(partial_lists_[channel.get_peer().shard], {});
   const LocalCopy* copy =
       context_.mirror_server.find_current_copy(channel, message, header->slice_key);
@@ -93,15 +103,9 @@ bool CopyReceiver::handle_compare(Channel& channel, const Message& message) {
     channel.send(MessageType::kIoReply, IoReply{request->tag, IoStatus::kRetry});
     return true;
   }
-  resolve_log(*copy->cache);
-  if (is_rule_enabled("clear_at_sync_begin")) copy->cache->keep_listed_blocks(blocks);
-  if (copy->cache->get_dirty_count() != 0) record_probe("mirror.listed_blocks_kept");
-  // Dropped blocks count as free space, which other records may have taken.
-  if (copy->cache->get_shared_version() == 0 && context_.count_free_mirror_slots() == 0) {
-    copy->cache->clear();
-    copy->cache->release_dropped_slots();
+  if (is_resyncing(context_.get_map().get_slice(copy->first_key))) {
+    keep_listed_blocks(*copy->cache, blocks);
   }
-  context_.has_new_space = true;
   const size_t block_count = blocks.size();
   comparisons_.push_back(std::make_shared<Comparison>(
       Comparison{.first_key = copy->first_key,
@@ -109,18 +113,28 @@ bool CopyReceiver::handle_compare(Channel& channel, const Message& message) {
                  .source = copy->home_shard,
                  .channel_id = channel.get_id(),
                  .tag = request->tag,
+                 .must_release_range = *is_last != 0,
                  .blocks = std::move(blocks),
                  .unvisited_count = block_count,
                  .missing_bitmap = ByteVector((block_count + 7) / 8)}));
+  // The home has listed the blocks that these will replace.
+  for (const LogRecord& record : copy->cache->get_log()) {
+    if (is_rule_enabled("skip_logged_blocks"))
+      comparisons_.back()->add_changed_blocks(record.header);
+  }
   return true;
 }
 
 void CopyReceiver::handle_record(RoutingKey first_key, const RecordHeader& header) {
   for (const auto& comparison : comparisons_) {
-    if (comparison->first_key != first_key || !is_rule_enabled("skip_changed_blocks")) continue;
-    for (uint32_t index = 0; index < header.block_count; ++index) {
-      comparison->changed_blocks.insert({header.volume_id, header.first_block + index});
-    }
+    if (comparison->first_key == first_key) comparison->add_changed_blocks(header);
+  }
+}
+
+void CopyReceiver::Comparison::add_changed_blocks(const RecordHeader& header) {
+  if (!is_rule_enabled("skip_changed_blocks")) return;
+  for (uint32_t index = 0; index < header.block_count; ++index) {
+    changed_blocks.insert({header.volume_id, header.first_block + index});
   }
 }
 
@@ -143,6 +157,7 @@ void CopyReceiver::advance_copies() {
     CachedSlice* cache = find_cache(*comparison);
     if (cache == nullptr) {
       comparison->unvisited_count = 0;
+      comparison->must_release_range = false;
       continue;
     }
     const bool is_repair = !context_.get_map().get_slice(comparison->first_key).mirror;
@@ -154,10 +169,17 @@ void CopyReceiver::advance_copies() {
       visited_count += fetch_blocks(comparison, *cache);
       in_flight_count += comparison->in_flight_count;
     }
+    if (comparison->must_release_range && comparison->unvisited_count == 0 &&
+        visited_count < kMaxBatchBlockCount) {
+      comparison->must_release_range =
+          !cache->release_dropped_slots(context_.options.step_block_count);
+      if (comparison->must_release_range) visited_count = kMaxBatchBlockCount;
+    }
   }
   if (visited_count >= kMaxBatchBlockCount) context_.request_batch();
   std::erase_if(comparisons_, [this](const auto& comparison) {
-    const bool is_finished = comparison->unvisited_count + comparison->in_flight_count == 0;
+    const bool is_finished = comparison->unvisited_count + comparison->in_flight_count == 0 &&
+                             !comparison->must_release_range;
     if (is_finished) send_result(*comparison);
     return is_finished;
   });
@@ -172,7 +194,10 @@ size_t CopyReceiver::fetch_blocks(const std::shared_ptr<Comparison>& comparison,
   for (size_t count = 0; count < block_count; ++count) {
     const size_t index = --comparison->unvisited_count;
     const ListedBlock& block = comparison->blocks[index];
-    if (is_control_block(block.address.block_index) || has_intact_block(arena, block)) continue;
+    if (is_control_block(block.address.block_index)) continue;
+    // Dropped blocks count as free space, which other records may have taken.
+    cache.reclaim_dropped_block(block, context_.count_free_mirror_slots() != 0);
+    if (has_intact_block(arena, block)) continue;
     if (context_.count_free_mirror_slots() == 0 || !cache.is_in_range(block.address)) {
       set_bit(comparison->missing_bitmap, index);
       continue;

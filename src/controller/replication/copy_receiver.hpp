@@ -33,6 +33,8 @@ class CopyReceiver {
     ShardId source;
     ChannelId channel_id = 0;
     uint64_t tag = 0;
+    // It is the last of its copy, and the range may still have dropped slots.
+    bool must_release_range = false;
     std::vector<ListedBlock> blocks;
     size_t unvisited_count = 0;  // The newest blocks are visited first.
     size_t in_flight_count = 0;
@@ -40,6 +42,8 @@ class CopyReceiver {
     ByteVector missing_bitmap;
     // A record may have replaced these blocks and left the cache, so a fetched one would be stale.
     std::set<BlockAddress> changed_blocks;
+
+    void add_changed_blocks(const RecordHeader& header);
   };
 
   // Allocated slots, with the indexes of their blocks in Comparison::blocks.
@@ -47,6 +51,7 @@ class CopyReceiver {
 
   void begin_copy(LocalCopy& copy);
   bool add_records(Channel& channel, CachedSlice& cache, ByteSpan records);
+  void keep_listed_blocks(CachedSlice& cache, std::span<const ListedBlock> blocks);
   bool handle_compare(Channel& channel, const Message& message);
   // Returns null once the comparison is void.
   CachedSlice* find_cache(const Comparison& comparison);

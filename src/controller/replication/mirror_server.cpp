@@ -129,12 +129,22 @@ bool MirrorServer::handle_progress(Channel& channel, const Message& message) {
   CachedSlice& cache = *copy->cache;
   pending_commits_.push_back({&cache, progress->commit_version, progress->cached_version});
   commit_records();
-  cache.mark_clean_through(progress->clean_version);
+  mark_clean_through(*copy, progress->clean_version);
   cache.set_destage_deadline(
       context_.reactor.get_time() +
       std::clamp(progress->destage_delay, {}, context_.options.max_dirty_age));
   context_.has_new_space = true;
   return true;
+}
+
+void MirrorServer::mark_clean_through(const LocalCopy& copy, WriteVersion version) {
+  if (copy.cache->mark_clean_through(version, context_.options.step_block_count)) return;
+  context_.run_in_steps([this, key = copy.first_key, epoch = copy.epoch, version] {
+    const LocalCopy* current = context_.slices.find_copy(key);
+    context_.has_new_space = true;
+    return current == nullptr || current->epoch != epoch ||
+           current->cache->mark_clean_through(version, context_.options.step_block_count);
+  });
 }
 
 bool MirrorServer::handle_volume_progress(Channel& channel, const Message& message) {

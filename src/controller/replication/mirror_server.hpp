@@ -41,6 +41,7 @@ class MirrorServer {
   bool handle_barrier(Channel& channel, ByteSpan body);
   bool handle_activation(Channel& channel, const Message& message);
   bool handle_progress(Channel& channel, const Message& message);
+  void mark_clean_through(const LocalCopy& copy, WriteVersion version);
   bool handle_record(Channel& channel, const Message& message);
   bool handle_volume_progress(Channel& channel, const Message& message);
   bool handle_block_fetch(Channel& channel, ByteSpan body);

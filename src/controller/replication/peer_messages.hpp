@@ -56,8 +56,9 @@ struct BlockFetch {
 
 // kSyncBegin, kSyncEnd, and the start of kSyncRecords, which continues with committed records.
 // kSyncList continues with ListedBlocks. kSyncCompare is an IoRequest, of which only the tag is
-// used, and this. Its kIoReply has the 32-bit number of blocks that the copy has fetched, and one
-// bit per listed block, which is set if the copy still lacks it.
+// used, this, and a byte that is 1 if no further list follows. Its kIoReply has the 32-bit number
+// of blocks that the copy has fetched, and one bit per block that was listed since the previous
+// kSyncCompare, which is set if the copy still lacks it.
 struct SyncHeader {
   RoutingKey slice_key = 0;
 };

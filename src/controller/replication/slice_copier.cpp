@@ -1,5 +1,7 @@
 #include "controller/replication/slice_copier.hpp"
 
+#include <algorithm>
+
 #include "base/test_hooks.hpp"
 #include "controller/home/slice_home.hpp"
 #include "controller/shard_context.hpp"
@@ -15,6 +17,8 @@ constexpr size_t kUrgentRecordCount = 64;
 // A syncing copy that takes nothing for this long no longer keeps the slice from being cleaned.
 constexpr uint32_t kMaxStallTickCount = 100;
 constexpr size_t kMaxListFrameSize = 1024 * sizeof(ListedBlock);
+// Enough to keep the blocks that a copy may fetch at once in flight.
+constexpr size_t kMaxUnansweredListCount = 4;
 
 }  // namespace
 
@@ -29,6 +33,10 @@ bool SliceCopier::is_awaiting_commits() const {
          (log_.has_inherited_records() || home_.cache.get_commit_version() < aborted_version_);
 }
 
+size_t SliceCopier::get_remaining_count() const {
+  return attempt_ ? attempt_->uncompared_count + attempt_->missing_blocks.size() : 0;
+}
+
 bool SliceCopier::can_start_copy() const {
   return home_.is_active() && get_link().has_copy_window() && !repairer_.is_repairing() &&
          !home_.get_home().get_marker_writer().is_copy_deferred() && !is_awaiting_commits();
@@ -39,7 +47,18 @@ bool SliceCopier::start_copy() {
   Channel& channel = *get_link().get_channel();
   const SyncHeader header{home_.slice.first_key};
   channel.send(MessageType::kSyncBegin, header);
-  send_block_list();
+  attempt_.reset(new Attempt{.cursor = {home_.cache, DirtyBlockCursor::Order::kNewestFirst},
+                             .last_version = home_.cache.get_last_version(),
+                             .uncompared_count = home_.cache.get_dirty_count()});
+  for (const LogRecord& record : home_.cache.get_log()) {
+    attempt_->logged_versions.push_back(record.header.version);
+  }
+  // A retained copy stays valid by dropping all unlisted blocks at once, before any new record.
+  if (is_resyncing(home_.slice)) {
+    send_block_list(home_.cache.list_blocks(), /*is_last=*/true);
+  } else {
+    send_next_list();
+  }
   for (const ByteVector& records : encode_metadata(home_)) {
     channel.send(MessageType::kSyncRecords, header, records);
     const auto block_count = static_cast<uint32_t>(records.size() / kBlockSize + 1);
@@ -49,50 +68,69 @@ bool SliceCopier::start_copy() {
   return true;
 }
 
-void SliceCopier::send_block_list() {
+bool SliceCopier::send_next_list() {
+  if (!attempt_ || attempt_->has_sent_last_list ||
+      attempt_->unanswered_list_count == kMaxUnansweredListCount ||
+      attempt_->missing_blocks.size() > home_.shard.options.step_block_count) {
+    return false;
+  }
+  std::vector<ListedBlock> blocks =
+      attempt_->cursor.list_next_blocks(home_.shard.options.step_block_count);
+  std::erase_if(blocks, [this](const ListedBlock& block) {
+    return block.version > attempt_->last_version ||
+           std::ranges::binary_search(attempt_->logged_versions, block.version);
+  });
+  std::ranges::reverse(blocks);
+  send_block_list(std::move(blocks), attempt_->cursor.is_finished());
+  return true;
+}
+
+// `blocks` has the newest last.
+void SliceCopier::send_block_list(std::vector<ListedBlock> blocks, bool is_last) {
   const SyncHeader header{home_.slice.first_key};
-  blocks_ = home_.cache.list_blocks();
-  for (ByteSpan list = std::as_bytes(std::span(blocks_)); !list.empty();) {
+  for (ByteSpan list = std::as_bytes(std::span(blocks)); !list.empty();) {
     const ByteSpan part = list.first(std::min(list.size(), kMaxListFrameSize));
     get_link().get_channel()->send(MessageType::kSyncList, header, part);
     list = list.subspan(part.size());
   }
-  is_comparing_ = true;
+  ++attempt_->unanswered_list_count;
+  attempt_->has_sent_last_list = is_last;
   // Any other status follows a new epoch, a broken connection or an abort.
-  const auto handle_reply = [this, number = attempt_number_](const IoReply& reply,
-                                                             ByteSpan result) {
-    if (number == attempt_number_ && reply.status == IoStatus::kOk) handle_comparison(result);
+  auto handle_reply = [this, number = attempt_number_, blocks = std::move(blocks)](
+                          const IoReply& reply, ByteSpan result) {
+    if (number == attempt_number_ && reply.status == IoStatus::kOk) {
+      handle_comparison(blocks, result);
+    }
   };
-  store_value(get_link().send_request(MessageType::kSyncCompare, {}, sizeof header,
-                                      home_.bind_callback(handle_reply)),
-              header);
+  std::byte* output = get_link().send_request(MessageType::kSyncCompare, {}, sizeof header + 1,
+                                              home_.bind_callback(std::move(handle_reply)));
+  *store_value(output, header) = std::byte{is_last};
 }
 
 // After a malformed `result`, every block counts as missing.
-void SliceCopier::handle_comparison(ByteSpan result) {
-  is_comparing_ = false;
+void SliceCopier::handle_comparison(const std::vector<ListedBlock>& blocks, ByteSpan result) {
+  --attempt_->unanswered_list_count;
+  attempt_->uncompared_count -= std::min(attempt_->uncompared_count, blocks.size());
   const auto fetched_count = consume_value<uint32_t>(result);
-  if (!fetched_count || result.size() != (blocks_.size() + 7) / 8) return;
-  home_.shard.metrics.synced_bytes += size_t{*fetched_count} * kBlockSize;
-  std::vector<ListedBlock> missing_blocks;
-  for (size_t index = 0; index < blocks_.size(); ++index) {
-    if ((result[index / 8] & std::byte{1} << index % 8) != std::byte{0}) {
-      missing_blocks.push_back(blocks_[index]);
+  const bool is_valid = fetched_count && result.size() == (blocks.size() + 7) / 8;
+  if (is_valid) home_.shard.metrics.synced_bytes += size_t{*fetched_count} * kBlockSize;
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    if (!is_valid || (result[index / 8] & std::byte{1} << index % 8) != std::byte{0}) {
+      attempt_->missing_blocks.push_back(blocks[index]);
     }
   }
-  blocks_ = std::move(missing_blocks);
 }
 
 bool SliceCopier::send_copy_chunk(uint32_t block_count) {
-  if (!is_copying() || is_comparing_ || !get_link().has_copy_window()) return false;
+  if (!is_copying() || !get_link().has_copy_window()) return false;
+  std::vector<ListedBlock>& blocks = attempt_->missing_blocks;
   Channel& channel = *get_link().get_channel();
   const SyncHeader header{home_.slice.first_key};
   uint32_t sent_count = 0;
-  for (; !blocks_.empty() && sent_count < block_count; blocks_.pop_back()) {
-    const ListedBlock& block = blocks_.back();
-    Slot* slot = &home_.shard.cache.arena.get_slots()[block.slot_index];
+  for (; !blocks.empty() && sent_count < block_count; blocks.pop_back()) {
+    Slot* slot = home_.shard.cache.arena.find_dirty_slot(blocks.back());
     // A newer version has reached the copy as a record. A preserved one is needed beside it.
-    if (!slot->is_dirty() || slot->address != block.address || slot->version != block.version ||
+    if (slot == nullptr ||
         (slot->state == SlotState::kPreserved && !is_rule_enabled("resend_preserved_blocks"))) {
       continue;
     }
@@ -107,11 +145,14 @@ bool SliceCopier::send_copy_chunk(uint32_t block_count) {
     get_link().add_waiter({.home = &home_.get_home(), .block_count = sent_count, .is_copy = true});
     home_.shard.metrics.synced_bytes += size_t{sent_count} * kBlockSize;
   }
-  if (!blocks_.empty() || !log_.has_space(0)) return sent_count != 0;
+  if (!blocks.empty() || !attempt_->has_sent_last_list || attempt_->unanswered_list_count != 0 ||
+      !log_.has_space(0)) {
+    return sent_count != 0;
+  }
 
   // The empty record gives the copy a shared version of this epoch, which an older copy of the
   // range in a restored cache file cannot have.
-  blocks_.shrink_to_fit();
+  attempt_.reset();
   end_version_ = log_.append_without_data({}).header.version;
   channel.send(MessageType::kSyncEnd, header);
   log_.send_progress();
@@ -168,7 +209,7 @@ void SliceCopier::check_copy_progress() {
     record_probe("controller.copy_aborted");
     get_link().get_channel()->send(MessageType::kSyncBegin, SyncHeader{home_.slice.first_key});
     log_.stop_syncing_stream();
-    blocks_.clear();
+    attempt_.reset();
     ++attempt_number_;
     aborted_version_ = home_.cache.get_last_version();
     home_.shard.sync_scheduler.enqueue(home_.get_home());

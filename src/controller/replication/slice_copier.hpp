@@ -1,8 +1,10 @@
 // Copies a slice to its syncing copy.
 #pragma once
 
+#include <memory>
 #include <vector>
 
+#include "cache/dirty_block_cursor.hpp"
 #include "controller/replication/replicated_log.hpp"
 
 namespace symblock {
@@ -20,12 +22,14 @@ class SliceCopier {
   // Whether there is a syncing copy that has not refused blocks for long.
   [[nodiscard]] bool is_making_progress() const;
 
-  // The listed blocks that the syncing copy may lack.
-  [[nodiscard]] size_t get_remaining_count() const { return blocks_.size(); }
+  // Estimates the blocks that the syncing copy lacks.
+  [[nodiscard]] size_t get_remaining_count() const;
 
   [[nodiscard]] bool can_start_copy() const;
   // Returns false if a logged record must be repaired first.
   bool start_copy();
+  // Lists further blocks, if the syncing copy needs more to fetch. Returns whether it did.
+  bool send_next_list();
   // Returns whether it sent anything.
   bool send_copy_chunk(uint32_t block_count);
   // Proposes "in sync" once the syncing copy has acknowledged the end. SliceMover does so for a
@@ -36,19 +40,30 @@ class SliceCopier {
   void check_copy_progress();
 
  private:
+  // From kSyncBegin until kSyncEnd or an abort.
+  struct Attempt {
+    DirtyBlockCursor cursor;
+    // The stream has the records above last_version, and those that were logged at its start.
+    WriteVersion last_version = 0;
+    std::vector<WriteVersion> logged_versions;
+    size_t uncompared_count = 0;  // An estimate.
+    size_t unanswered_list_count = 0;
+    bool has_sent_last_list = false;
+    std::vector<ListedBlock> missing_blocks;  // A slot may hold another block by now.
+  };
+
   [[nodiscard]] const Follower& get_follower() const { return log_.get_syncing_follower(); }
   [[nodiscard]] PeerLink& get_link() const { return *get_follower().link; }
   [[nodiscard]] bool is_awaiting_commits() const;
-  void send_block_list();
-  void handle_comparison(ByteSpan result);
+  void send_block_list(std::vector<ListedBlock> blocks, bool is_last);
+  void handle_comparison(const std::vector<ListedBlock>& blocks, ByteSpan result);
   void check_resync_progress();
 
   HomeContext& home_;
   ReplicatedLog& log_;
   BlockRepairer& repairer_;
-  std::vector<ListedBlock> blocks_;  // Newest last. A slot may hold another block by now.
+  std::unique_ptr<Attempt> attempt_;
   uint32_t attempt_number_ = 0;
-  bool is_comparing_ = false;         // kSyncCompare is unanswered.
   WriteVersion aborted_version_ = 0;  // The last one that an aborted attempt has sent.
   uint32_t resync_wait_tick_count_ = 0;
   WriteVersion end_version_ = 0;

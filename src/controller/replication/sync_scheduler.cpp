@@ -9,6 +9,7 @@
 #include "base/test_hooks.hpp"
 #include "controller/home/slice_home.hpp"
 #include "controller/shard_context.hpp"
+#include "map/slice_transitions.hpp"
 
 namespace symblock {
 namespace {
@@ -64,10 +65,16 @@ void SyncScheduler::send_copies() {
   const MapVersion map_version = context_.get_map().version;
   const bool may_have_closed_homes = std::exchange(pruned_version_, map_version) != map_version;
   bool has_repair = false;
+  size_t work_budget = is_rule_enabled("start_several_copies") ? kListedBlocksPerBatch : 1;
+  bool has_listed = false;
   for (auto& [shard, target] : targets_) {
     for (const HomePointer& home : target.copying_homes) {
       while (!home->is_closed() && context_.scheduler.can_send_copy() &&
              home->get_copier().send_copy_chunk(kCopyChunkBlockCount)) {
+      }
+      if (work_budget != 0 && !home->is_closed() && home->get_copier().send_next_list()) {
+        work_budget -= std::min(work_budget, context_.options.step_block_count);
+        has_listed = true;
       }
     }
     std::erase_if(target.copying_homes, [](const HomePointer& home) {
@@ -80,7 +87,6 @@ void SyncScheduler::send_copies() {
     has_repair = has_repair || !std::ranges::all_of(target.copying_homes, &SliceHome::has_mirror) ||
                  !std::ranges::all_of(target.waiting_homes, &SliceHome::has_mirror);
   }
-  size_t work_budget = is_rule_enabled("start_several_copies") ? kListedBlocksPerBatch : 1;
   bool has_started = false;
   first_target_index_ = (first_target_index_ + 1) % targets_.size();
   auto entry = std::next(targets_.begin(), static_cast<ptrdiff_t>(first_target_index_));
@@ -90,10 +96,8 @@ void SyncScheduler::send_copies() {
     }
     if (++entry == targets_.end()) entry = targets_.begin();
   }
-  if (has_started) {
-    record_probe("controller.copies_started");
-    context_.request_batch();
-  }
+  if (has_started) record_probe("controller.copies_started");
+  if (has_started || has_listed) context_.request_batch();
   std::erase_if(targets_, [](const auto& entry) {
     return entry.second.waiting_homes.empty() && entry.second.copying_homes.empty();
   });
@@ -128,9 +132,12 @@ bool SyncScheduler::start_copies(Target& target, size_t& work_budget) {
     HomePointer& home = homes[-queue.top().second];
     // Each copy's metadata takes some of the link's window.
     if (!home->get_copier().can_start_copy() || !home->get_copier().start_copy()) break;
-    const size_t work = home->get_copier().get_remaining_count() + kCopyOverheadBlockCount;
-    block_count += work;
-    work_budget -= std::min(work_budget, work);
+    const size_t remaining_count = home->get_copier().get_remaining_count();
+    const size_t listed_count =
+        is_resyncing(home->slice) ? remaining_count
+                                  : std::min(remaining_count, home->shard.options.step_block_count);
+    block_count += remaining_count + kCopyOverheadBlockCount;
+    work_budget -= std::min(work_budget, listed_count + kCopyOverheadBlockCount);
     target.copying_homes.push_back(std::exchange(home, nullptr));
   }
   return std::erase(homes, nullptr) != 0;

@@ -65,6 +65,7 @@ ClusterOptions draw_cluster_options(uint64_t seed) {
     options.controller.hot_range_rate = 1;
     options.controller.combining_interval = seed % 2 == 0 ? 100us : 5ms;
   }
+  options.controller.step_block_count = std::array{512U, 1U, 3U}[seed / 5 % 3];
   // Four small requests, or one, fill a shard.
   if (seed % 13 < 3) options.controller.memory_divisor = seed % 2 == 0 ? 1024 : 4096;
   options.pool.index_cache_bytes = std::array{0U, 8U, 32U, 1024U}[seed / 3 % 4] << 10;

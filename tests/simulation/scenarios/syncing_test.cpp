@@ -102,6 +102,37 @@ TEST(Syncing, FetchedBlockDoesNotUndoATrimThatOvertookIt) {
   });
 }
 
+TEST(Syncing, FetchedBlockDoesNotUndoATrimThatWasLoggedBeforeItsList) {
+  constexpr size_t kNewerBlockCount = 8;
+  ClusterOptions options = make_scenario_options();
+  options.controller.step_block_count = 1;
+  const auto script = [](Scenario& scenario) {
+    scenario.write(0);
+    scenario.write(0, 0, kNewerBlockCount);
+    SimulatedNode& target = scenario.get_spare_node();
+    FrameTrap& first_read = scenario.add_trap(match_frames(MessageType::kCopyRead));
+    scenario.start_copy(target);
+    scenario.wait_for_trap(first_read);
+    FrameTrap& pool_write = scenario.add_trap(match_frames(MessageType::kPoolWrite));
+    const RequestPointer trim = scenario.submit(0, kTrim);
+    scenario.wait_for_trap(pool_write);
+    FrameTrap& last_block = scenario.add_trap([count = size_t{0}](const Frame& frame) mutable {
+      return match_frames(MessageType::kCopyBlock)(frame) && ++count > kNewerBlockCount;
+    });
+    scenario.release_trap(first_read);
+    scenario.wait_for_trap(last_block);
+    scenario.release_trap(pool_write);
+    scenario.wait_for(trim);
+    scenario.write(0, 0);
+    scenario.run_for(kShortDelay);
+    scenario.release_trap(last_block);
+    promote_copy(scenario, target);
+    scenario.read(1);
+    scenario.finish_scenario();
+  };
+  run_scenario("skip_logged_blocks", script, options);
+}
+
 TEST(Syncing, SlotIsReusedBeforeItIsFetched) {
   run_scenario(
       {}, [](Scenario& scenario) { change_block_during_fetch(scenario, MessageType::kCopyRead); });

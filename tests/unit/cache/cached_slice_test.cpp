@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "cache/cache_file.hpp"
+#include "cache/dirty_block_cursor.hpp"
 #include "cache_fixture.hpp"
 
 namespace symblock {
@@ -65,6 +66,58 @@ TEST_F(CachedSliceTest, RequestStaysADuplicateIfOnlyItsDuplicateIsTruncated) {
   EXPECT_FALSE(cache->is_duplicate(5, 9));
 }
 
+class DirtyBlockCursorTest : public CachedSliceTest {
+ protected:
+  void SetUp() override {
+    CachedSliceTest::SetUp();
+    for (uint64_t block = 0; block < 6; ++block) write_block(block);
+  }
+
+  void write_block(uint64_t block) {
+    commit_write(get_slice(), {.version = ++version, .first_block = block, .block_count = 1});
+  }
+
+  static std::vector<uint64_t> list_next_blocks(DirtyBlockCursor& cursor, size_t max_count) {
+    std::vector<uint64_t> indexes;
+    for (const ListedBlock& block : cursor.list_next_blocks(max_count)) {
+      indexes.push_back(block.address.block_index);
+    }
+    return indexes;
+  }
+
+  WriteVersion version = 0;
+};
+
+TEST_F(DirtyBlockCursorTest, OldestFirstListsABlockThatIsRewrittenBetweenAllSteps) {
+  DirtyBlockCursor cursor(get_slice(), DirtyBlockCursor::Order::kOldestFirst);
+  EXPECT_THAT(list_next_blocks(cursor, 2), ElementsAre(0, 1));
+  write_block(2);
+  EXPECT_THAT(list_next_blocks(cursor, 2), ElementsAre(3, 4));
+  write_block(2);
+  EXPECT_FALSE(cursor.is_finished());
+  EXPECT_THAT(list_next_blocks(cursor, 2), ElementsAre(5, 2));
+  EXPECT_TRUE(cursor.is_finished());
+}
+
+TEST_F(DirtyBlockCursorTest, NewestFirstContinuesAfterItsLastBlockIsRewritten) {
+  DirtyBlockCursor cursor(get_slice(), DirtyBlockCursor::Order::kNewestFirst);
+  EXPECT_THAT(list_next_blocks(cursor, 2), ElementsAre(5, 4));
+  write_block(4);
+  EXPECT_THAT(list_next_blocks(cursor, 3), ElementsAre(3, 2));
+  get_slice().mark_clean_through(1);
+  EXPECT_THAT(list_next_blocks(cursor, 3), ElementsAre(1));
+  EXPECT_TRUE(cursor.is_finished());
+}
+
+TEST_F(DirtyBlockCursorTest, CleanedBlocksCountAsTheWorkOfAStep) {
+  DirtyBlockCursor cursor(get_slice(), DirtyBlockCursor::Order::kOldestFirst);
+  EXPECT_THAT(list_next_blocks(cursor, 4), ElementsAre(0, 1, 2, 3));
+  EXPECT_FALSE(get_slice().mark_clean_through(4, 3));
+  EXPECT_TRUE(get_slice().mark_clean_through(4, 3));
+  EXPECT_THAT(list_next_blocks(cursor, 2), ElementsAre());
+  EXPECT_THAT(list_next_blocks(cursor, 4), ElementsAre(4, 5));
+}
+
 class DroppedCopyTest : public CachedSliceTest {
  protected:
   static constexpr uint64_t kDroppedCount = 50;
@@ -108,6 +161,25 @@ TEST_F(DroppedCopyTest, NewCopyOfTheRangeHasNoOldBlocks) {
   commit_write(get_slice(), {.version = 100, .first_block = 20, .block_count = 1});
   EXPECT_EQ(count_indexed_blocks(), 1);
   EXPECT_EQ(get_slice().get_dirty_count(), 1);
+}
+
+TEST_F(DroppedCopyTest, IncompleteCopyReleasesOnlyTheBlocksThatItUses) {
+  slices.push_back(std::make_unique<CachedSlice>(*cache, 0, UINT64_MAX));
+  CachedSlice& slice = get_slice();
+  slice.commit_record(append_write(slice, {.version = 100, .first_block = 20, .block_count = 1}),
+                      false);
+  slice.reclaim_dropped_block({{kVolume, 30}, 31}, true);
+  slice.reclaim_dropped_block({{kVolume, 40}, 41}, true);
+  slice.reclaim_dropped_block({{kVolume, 31}, 99}, true);
+  slice.reclaim_dropped_block({{kVolume, 32}, 33}, false);
+  slice.reclaim_dropped_block({{kVolume, 0}, 1}, true);  // It was clean.
+  EXPECT_EQ(count_indexed_blocks(), kDroppedCount - 3);
+  EXPECT_FALSE(slice.release_dropped_slots(4));
+  EXPECT_EQ(count_indexed_blocks(), kDroppedCount - 7);
+  slice.raise_shared_version(100);
+  EXPECT_EQ(count_indexed_blocks(), 3);
+  EXPECT_THAT(list_dirty_versions(), ElementsAre(31, 41, 100));
+  EXPECT_EQ(cache->arena.get_used_count(), 3 + cache->cells.get_page_count());
 }
 
 TEST_F(DroppedCopyTest, CrashRecoversNoOldBlocksIntoAnEmptyCompleteCopy) {

@@ -36,6 +36,13 @@ TEST(Random, IsolatedFaultsKeepThePromises) { check_seeds(kFirstIsolatedFaultSee
 
 TEST(Random, PrefilledPoolKeepsThePromises) { check_seeds(kFirstPrefilledPoolSeed, 8); }
 
+TEST(Random, SnapshotsKeepThePromises) {
+  check_seeds(kFirstSnapshotSeed, 12);
+  check_seeds(kFirstSnapshotSeed + kFirstIsolatedFaultSeed, 4);
+  check_seeds(kFirstSnapshotSeed + kFirstShutdownSeed, 4);
+  check_seeds(kFirstSnapshotSeed + kFirstPrefilledPoolSeed, 2);
+}
+
 // These failed with earlier protocols: see journal/seed-failures.md. A change of the protocol
 // changes what a seed does, so a pass does not show that the bug is fixed.
 TEST(Random, FormerlyFailingSeedsKeepThePromises) {

@@ -6,7 +6,7 @@ A backup of a volume pauses its database for the whole copy, because there are n
 threshold on write versions, which already contain the map version. The pool must then keep a replaced version
 while a snapshot needs it, through restarts, collection, repairs and rebuilds, at no cost to other volumes.
 
-This entry covers the pool alone. The last section lists what is missing before a user can create a snapshot.
+This entry covers the pool alone. [Another one](snapshot-blocks.md) covers the caches, reads and space.
 
 ## Options
 
@@ -102,10 +102,5 @@ hashed all 256 blocks. It now scans only the history.
 - **A write loads all history pages of its extent,** and so does a snapshot read. One page per block would do, and the
   format has each page's range for that. It needs deferred operations, residency and failed loads per page. Until then, uncached writes
   get slower with the history's length, and the longest history, of 256 pages, is decoded in one step.
-- **Everything outside the pool:** the cut protocol, preserved slots in the caches, the homes' space checks and
-  snapshot reads, and the commands. Nothing sets `durable_version` or `prune_version`, or sends `cut_version`.
-- **The map** has no schedules, holds or earlier volume sizes, and limits only the snapshots per volume. Deleting a volume removes it from its snapshots without a guard.
-- **Accounting by volume.** Histories count in a shard's used bytes, but in no volume's. No metric separates them.
 - **Clones,** whose tombstones must never be collected.
-- **The cluster simulator** creates no snapshots. Only the pool's own tests do.
 - **A damaged late write** that only the source of a catch-up has is stored as damaged. A newest entry would be undone instead.

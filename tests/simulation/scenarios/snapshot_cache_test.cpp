@@ -44,8 +44,9 @@ void replace_home(Scenario& scenario) {
 }
 
 void wait_for_new_mirror(Scenario& scenario, const SimulatedNode& node) {
-  scenario.wait_until("the copy is the mirror",
-                      [&] { return scenario.get_slice().mirror && &scenario.get_mirror() == &node; });
+  scenario.wait_until("the copy is the mirror", [&] {
+    return scenario.get_slice().mirror && &scenario.get_mirror() == &node;
+  });
 }
 
 TEST(SnapshotCache, OverwriteKeepsTheSnapshotsVersion) {

@@ -108,6 +108,15 @@ Result<std::unique_ptr<Registration>> create_listener(UringLoop& loop, const End
       std::make_unique<ListeningSocket>(loop, endpoint, std::move(*socket), std::move(callback)));
 }
 
+void post_socket(const UringReactor::AcceptTarget& target, FileDescriptor socket) {
+  // A task must be copyable.
+  const auto shared_socket = std::make_shared<FileDescriptor>(std::move(socket));
+  target.reactor->post([target, shared_socket] {
+    target.callback(
+        static_cast<UringLoop*>(target.reactor)->adopt_socket(std::move(*shared_socket)));
+  });
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Registration>> UringLoop::listen(const Endpoint& endpoint,
@@ -124,14 +133,17 @@ Result<std::unique_ptr<Registration>> UringLoop::listen_round_robin(
   return create_listener(
       *this, endpoint,
       [targets = std::move(targets), accepted_count = size_t{0}](FileDescriptor socket) mutable {
-        const AcceptTarget& target = targets[accepted_count++ % targets.size()];
-        // A task must be copyable.
-        const auto shared_socket = std::make_shared<FileDescriptor>(std::move(socket));
-        target.reactor->post([target, shared_socket] {
-          target.callback(
-              static_cast<UringLoop*>(target.reactor)->adopt_socket(std::move(*shared_socket)));
-        });
+        post_socket(targets[accepted_count++ % targets.size()], std::move(socket));
       });
+}
+
+Result<std::unique_ptr<Registration>> UringLoop::listen_by_address(
+    const Endpoint& endpoint, std::vector<AcceptTarget> targets) {
+  SYMBLOCK_CHECK(!targets.empty());
+  return create_listener(*this, endpoint, [targets = std::move(targets)](FileDescriptor socket) {
+    const size_t hash = std::hash<std::string>()(get_peer_endpoint(socket).host);
+    post_socket(targets[hash % targets.size()], std::move(socket));
+  });
 }
 
 }  // namespace symblock

@@ -60,6 +60,8 @@ class UringLoop final : public UringReactor, private CompletionTarget {
   // uring_listener.cpp
   Result<std::unique_ptr<Registration>> listen(const Endpoint& endpoint,
                                                AcceptCallback callback) override;
+  Result<std::unique_ptr<Registration>> listen_by_address(
+      const Endpoint& endpoint, std::vector<AcceptTarget> targets) override;
   Result<std::unique_ptr<Registration>> listen_round_robin(
       const Endpoint& endpoint, std::vector<AcceptTarget> targets) override;
 

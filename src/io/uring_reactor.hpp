@@ -60,6 +60,9 @@ class UringReactor : public Reactor {
   // reactor, so a target must outlive the listener and the tasks posted until its destruction.
   virtual Result<std::unique_ptr<Registration>> listen_round_robin(
       const Endpoint& endpoint, std::vector<AcceptTarget> targets) = 0;
+  // The same, but all connections from one IP address go to one target.
+  virtual Result<std::unique_ptr<Registration>> listen_by_address(
+      const Endpoint& endpoint, std::vector<AcceptTarget> targets) = 0;
 
   // Opens `path` for direct I/O. A missing file is created with mode 0600, and an empty one is
   // extended to `size`, sparsely and durably. Any other file keeps its size. The file is

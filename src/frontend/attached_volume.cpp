@@ -115,13 +115,9 @@ Result<void> AttachedVolume::submit(FrontEndRequest& request) {
 }
 
 void AttachedVolume::handle_completion(BlockRequest& request, int error) {
-  const Duration latency =
-      session_.context.reactor.get_time() - static_cast<FrontEndRequest&>(request).start_time;
-  metrics_.record_request(
-      request.type != RequestType::kRead && request.type != RequestType::kQueryAllocation,
-      latency / std::chrono::microseconds(1));
   if (error == ECANCELED && is_superseded()) error = EACCES;
-  if (error != 0 && error != ECANCELED) ++metrics_.error_count;
+  record_completion(metrics_, static_cast<FrontEndRequest&>(request), error,
+                    session_.context.reactor.get_time());
   // The handler may close the connection, which must not count as drained during the call.
   handler_->handle_completion(request, error);
   --unfinished_count_;

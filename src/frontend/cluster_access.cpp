@@ -50,7 +50,8 @@ void ClusterAccess::maintain_session() {
       return;
     record_probe("nbd.session_closed");
     closed_session_id_ = client.get_session_id();
-    spdlog::warn("NBD session {:#x} was closed; dropping its connections", closed_session_id_);
+    spdlog::warn("session {:#x} of {:?} was closed; dropping its connections", closed_session_id_,
+                 options_.owner_name);
     has_session_ = false;
     session_.reset();
     handle_session_close_();
@@ -120,7 +121,7 @@ void ClusterAccess::submit(AdminRequest request,
             reactor_.get_time() +
             (reply.error().code == ENOSPC ? kSessionLimitRetryDelay : options_.check_interval);
         if (std::exchange(last_failure_, reply.error().message) != reply.error().message) {
-          spdlog::warn("cannot open an NBD session: {}", last_failure_);
+          spdlog::warn("cannot open a session for {:?}: {}", options_.owner_name, last_failure_);
         }
       });
 }

@@ -49,6 +49,9 @@ struct FrontEndOptions {
   uint64_t max_connection_bytes = uint64_t{8} << 20;
   uint64_t max_thread_bytes = uint64_t{256} << 20;
   ClientOptions client;
+
+  // One host's share of a thread's memory, if the server has several.
+  [[nodiscard]] uint64_t get_max_host_bytes() const { return max_thread_bytes / 4; }
 };
 
 }  // namespace symblock

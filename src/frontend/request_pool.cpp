@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cerrno>
 
 namespace symblock {
 namespace {
@@ -12,6 +13,14 @@ constexpr uint64_t kReservedBytes = uint64_t{128} << 10;
 constexpr uint64_t kUnusedDivisor = 4;
 
 }  // namespace
+
+void record_completion(RequestMetrics& metrics, const FrontEndRequest& request, int error,
+                       Timestamp now) {
+  metrics.record_request(
+      request.type != RequestType::kRead && request.type != RequestType::kQueryAllocation,
+      (now - request.start_time) / std::chrono::microseconds(1));
+  if (error != 0 && error != ECANCELED) ++metrics.error_count;
+}
 
 RequestPool::~RequestPool() {
   for (RequestList& requests : unused_)

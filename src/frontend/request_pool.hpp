@@ -9,6 +9,7 @@
 #include <memory>
 #include <utility>
 
+#include "base/request_metrics.hpp"
 #include "client/block_request.hpp"
 #include "frontend/memory_budget.hpp"
 #include "io/reactor.hpp"
@@ -23,6 +24,10 @@ struct FrontEndRequest : BlockRequest, boost::intrusive::list_base_hook<> {
   Timestamp start_time{};
   std::unique_ptr<std::byte[]> storage;
 };
+
+// Counts a request that has completed with `error` at the time `now`.
+void record_completion(RequestMetrics& metrics, const FrontEndRequest& request, int error,
+                       Timestamp now);
 
 class RequestPool {
  public:

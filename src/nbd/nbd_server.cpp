@@ -30,15 +30,12 @@ namespace {
 // Per thread and tick, so that a client cannot flood the log.
 constexpr size_t kMaxLoggedReasonCount = 64;
 
-// A host of FrontEndOptions::client_hosts has this fraction of max_thread_bytes as its own budget.
-constexpr uint64_t kHostBudgetDivisor = 4;
-
 // The clients that act as one host. They have their own session, so a fence affects only them.
 struct ClientGroup {
   ClientGroup(Reactor& reactor, NbdServer::SharedState& state, const std::string& host_name,
               RequestPool& pool, nbd::WaitingList& waiting_connections, RequestMetrics& metrics,
               std::function<void(std::string)> record_refusal)
-      : budget(state.options.max_thread_bytes / kHostBudgetDivisor),
+      : budget(state.options.get_max_host_bytes()),
         cluster(reactor, state.store, state.options, host_name, state.startups.at(host_name),
                 metrics,
                 [this] {

@@ -1,1 +1,1 @@
-add_symblock_library(nvme symblock_base)
+add_symblock_library(nvme symblock_frontend symblock_security)

@@ -23,8 +23,10 @@ struct NoticeType {
   uint8_t log_id = 0;
 };
 
-constexpr std::array<NoticeType, 2> kNoticeTypes{
-    {{kNamespaceNotice, NVME_AER_NOTICE_NS_CHANGED, NVME_LOG_LID_CHANGED_NS},
+constexpr NoticeType kAnaNoticeType{kAnaNotice, NVME_AER_NOTICE_ANA, NVME_LOG_LID_ANA};
+constexpr std::array<NoticeType, 3> kNoticeTypes{
+    {kAnaNoticeType,
+     {kNamespaceNotice, NVME_AER_NOTICE_NS_CHANGED, NVME_LOG_LID_CHANGED_NS},
      {kDiscoveryNotice, NVME_AER_NOTICE_DISC_CHANGED, NVME_LOG_LID_DISCOVER}}};
 
 // Returns the status of a command that cannot receive `size` bytes, and otherwise 0.
@@ -42,7 +44,18 @@ bool has_property_size(const Command& command) {
 }  // namespace
 
 Association::Association(ControllerIdentity identity, HostView view, Duration keep_alive_timeout)
-    : identity_(identity), view_(std::move(view)), keep_alive_timeout_(keep_alive_timeout) {}
+    : identity_(identity),
+      view_(std::move(view)),
+      keep_alive_timeout_(keep_alive_timeout),
+      discovery_generation_(view_.map_version) {
+  for (const auto& [id, entry] : view_.namespaces) unaccepted_namespaces_.emplace(id, false);
+}
+
+bool Association::is_enabled_by(const Command& command) const {
+  return command.is_fabrics_command(nvme_fabrics_type_property_set) &&
+         command.dword11 == NVME_REG_CC && has_property_size(command) &&
+         NVME_CC_EN(command.dword12) != 0 && !is_ready() && !has_ended_;
+}
 
 std::optional<Response> Association::execute_admin_command(const Command& command) {
   if (command.is_fabrics_command(nvme_fabrics_type_property_get)) return get_property(command);
@@ -103,7 +116,7 @@ Response Association::set_property(const Command& command) {
   return {};
 }
 
-Response Association::identify(const Command& command) const {
+Response Association::identify(const Command& command) {
   if (const uint16_t status = check_destination(command, NVME_IDENTIFY_DATA_SIZE)) {
     return make_permanent_error(status);
   }
@@ -118,12 +131,45 @@ Response Association::identify(const Command& command) const {
     return {.data = encode_active_namespaces(view_, id)};
   }
   if (id == NVME_NSID_NONE || id == NVME_NSID_ALL) return make_permanent_error(NVME_SC_INVALID_NS);
+  record_identification(id, selector);
   const auto found = view_.namespaces.find(id);
   const Namespace* entry = found == view_.namespaces.end() ? nullptr : &found->second;
   if (selector == NVME_IDENTIFY_CNS_NS)
     return {.data = encode_namespace(identity_.cluster_id, entry)};
   if (entry == nullptr) return make_permanent_error(NVME_SC_INVALID_NS);
   return {.data = encode_namespace_descriptors(identity_.cluster_id, *entry)};
+}
+
+// Linux rejects a namespace while any path still has its predecessor, which has the same UUID, and
+// does not scan again by itself. Its scan reads the descriptors and then the namespace, and reads
+// the namespace a second time only if it accepts it.
+void Association::record_identification(uint32_t namespace_id, uint8_t selector) {
+  const auto entry = unaccepted_namespaces_.find(namespace_id);
+  if (entry == unaccepted_namespaces_.end()) return;
+  if (selector == NVME_IDENTIFY_CNS_NS && entry->second) {
+    unaccepted_namespaces_.erase(entry);
+  } else {
+    entry->second = selector == NVME_IDENTIFY_CNS_NS;
+  }
+}
+
+void Association::repeat_namespace_notice(Timestamp now) {
+  constexpr uint32_t kMaxDoublingCount = 5;
+  if (now < repetition_time_) return;
+  bool has_rejection = false;
+  for (const auto& [id, is_identified] : unaccepted_namespaces_) {
+    if (is_identified) record_namespace_change(id);
+    has_rejection |= is_identified;
+  }
+  if (!has_rejection) return;
+  repetition_time_ =
+      now + kKeepAliveGranularity * (1 << std::min(repetition_count_++, kMaxDoublingCount));
+}
+
+void Association::record_namespace_change(uint32_t namespace_id) {
+  if (changed_namespace_ids_.size() <= NVME_ID_NS_LIST_MAX)
+    changed_namespace_ids_.insert(namespace_id);
+  pending_notices_ |= kNamespaceNotice;
 }
 
 std::optional<ByteVector> Association::encode_log(const Command& command) const {
@@ -143,7 +189,7 @@ std::optional<ByteVector> Association::encode_log(const Command& command) const 
     case NVME_LOG_LID_ANA:
       return encode_ana_log(view_, ana_change_count_, (command.dword10 & kGroupsOnlyFlag) == 0);
     case NVME_LOG_LID_DISCOVER:
-      return encode_discovery_log(identity_.cluster_id, view_);
+      return encode_discovery_log(identity_.cluster_id, view_, discovery_generation_);
     default:
       return std::nullopt;
   }
@@ -209,28 +255,46 @@ void Association::update_view(HostView view) {
     for (const auto& [id, entry] : source.namespaces) {
       const auto found = other.namespaces.find(id);
       if (found != other.namespaces.end() && found->second == entry) continue;
-      if (changed_namespace_ids_.size() <= NVME_ID_NS_LIST_MAX) changed_namespace_ids_.insert(id);
-      pending_notices_ |= kNamespaceNotice;
+      record_namespace_change(id);
       ++ana_change_count_;
     }
   };
   record_changes(view, view_);
   record_changes(view_, view);
-  if (view.ports != view_.ports) pending_notices_ |= kDiscoveryNotice;
+  std::erase_if(unaccepted_namespaces_,
+                [&](const auto& entry) { return !view.namespaces.contains(entry.first); });
+  for (const auto& [id, entry] : view.namespaces) {
+    if (view_.namespaces.contains(id)) continue;
+    unaccepted_namespaces_.emplace(id, false);
+    repetition_count_ = 0;
+    repetition_time_ = {};
+  }
+  if (view.ports != view_.ports) {
+    pending_notices_ |= kDiscoveryNotice;
+    discovery_generation_ = view.map_version;
+  }
+  if (view.is_accessible != view_.is_accessible) {
+    pending_notices_ |= kAnaNotice;
+    ++ana_change_count_;
+  }
   view_ = std::move(view);
 }
 
 // A change while its notice is masked stays pending, because the host may have scanned before it.
-std::optional<Association::Notice> Association::poll_notice() {
+std::optional<Association::Notice> Association::poll_notice(bool needs_probe) {
   if (!event_request_id_ || !is_ready()) return std::nullopt;
+  const auto complete_request = [this](const NoticeType& type) {
+    const uint32_t result = NVME_AER_NOTICE | (type.information << 8) | (type.log_id << 16);
+    return Notice{*std::exchange(event_request_id_, std::nullopt), {.result = result}};
+  };
   for (const NoticeType& type : kNoticeTypes) {
     if ((type.flag & pending_notices_ & enabled_notices_ & ~masked_notices_) == 0) continue;
     pending_notices_ &= ~type.flag;
     masked_notices_ |= type.flag;
-    const uint32_t result = NVME_AER_NOTICE | (type.information << 8) | (type.log_id << 16);
-    return Notice{*std::exchange(event_request_id_, std::nullopt), {.result = result}};
+    return complete_request(type);
   }
-  return std::nullopt;
+  // Linux without native multipath never reads the ANA log, which would unmask the notice.
+  return needs_probe ? std::optional(complete_request(kAnaNoticeType)) : std::nullopt;
 }
 
 }  // namespace symblock::nvme

@@ -1,6 +1,7 @@
 // One NVMe controller of one host: its properties, features and notices, and its admin commands.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 
@@ -19,13 +20,19 @@ class Association {
 
   // Returns nothing for an Asynchronous Event Request, which poll_notice completes.
   std::optional<Response> execute_admin_command(const Command& command);
-  std::optional<Notice> poll_notice();
+  // With `needs_probe`, it returns an ANA notice if no other is due, even one that is masked.
+  std::optional<Notice> poll_notice(bool needs_probe);
   void update_view(HostView view);
+  // Call it periodically. It makes a host scan again for the namespaces that it has rejected.
+  void repeat_namespace_notice(Timestamp now);
   // From then on it serves only properties, with which a host completes its reset or shutdown. A
   // host connects again to continue.
   void end() { has_ended_ = true; }
 
   [[nodiscard]] const ControllerIdentity& get_identity() const { return identity_; }
+  [[nodiscard]] const HostView& get_view() const { return view_; }
+  // Whether executing `command` would set CC.EN for the first time.
+  [[nodiscard]] bool is_enabled_by(const Command& command) const;
   [[nodiscard]] bool has_ended() const { return has_ended_; }
   [[nodiscard]] bool is_ready() const { return NVME_CC_EN(configuration_) != 0 && !has_ended_; }
   [[nodiscard]] Duration get_keep_alive_timeout() const { return keep_alive_timeout_; }
@@ -33,7 +40,9 @@ class Association {
  private:
   [[nodiscard]] Response get_property(const Command& command) const;
   Response set_property(const Command& command);
-  [[nodiscard]] Response identify(const Command& command) const;
+  Response identify(const Command& command);
+  void record_identification(uint32_t namespace_id, uint8_t selector);
+  void record_namespace_change(uint32_t namespace_id);
   [[nodiscard]] std::optional<ByteVector> encode_log(const Command& command) const;
   Response get_log_page(const Command& command);
   [[nodiscard]] Response get_feature(const Command& command) const;
@@ -50,6 +59,12 @@ class Association {
   uint32_t masked_notices_ = 0;               // Sent, and their log pages have not been read since.
   std::set<uint32_t> changed_namespace_ids_;  // Up to one more than the log page holds.
   uint64_t ana_change_count_ = 1;
+  uint64_t discovery_generation_;
+  // The namespaces that the host has not accepted yet, and whether its last scan has identified
+  // each.
+  std::map<uint32_t, bool> unaccepted_namespaces_;
+  uint32_t repetition_count_ = 0;  // Of the notice, since the last new namespace.
+  Timestamp repetition_time_{};
 };
 
 }  // namespace symblock::nvme

@@ -16,6 +16,7 @@ inline constexpr uint32_t kMaxCapsuleDataSize = 16 << 10;
 inline constexpr uint32_t kMaxHostDataPduSize = 128 << 10;  // Without its header.
 inline constexpr uint32_t kMaxTransferSize = 1 << 20;
 inline constexpr uint32_t kMaxAdminTransferSize = 64 << 10;
+inline constexpr uint32_t kMaxIoOutputSize = 4 << 20;  // Of an I/O queue's started reads.
 inline constexpr uint16_t kMaxIoQueueCount = 4;
 inline constexpr uint16_t kMaxQueueDepth = 128;
 inline constexpr uint32_t kMaxNamespaceId = NVME_NSID_ALL - 1;
@@ -33,6 +34,7 @@ enum class PduType : uint8_t {
   kResponseCapsule = 5,
   kHostData = 6,
   kControllerData = 7,
+  kTransferRequest = 9,
 };
 
 inline constexpr uint8_t kPduHeaderDigest = 1U << 0;
@@ -63,6 +65,7 @@ enum class FatalStatus : uint16_t {
   kInvalidField = 1,
   kSequenceError = 2,
   kHeaderDigestError = 3,
+  kDataOutOfRange = 4,
   kDataLimitExceeded = 5,
   kUnsupportedParameter = 6,
 };
@@ -77,6 +80,7 @@ struct TerminationHeader {
 static_assert(sizeof(TerminationHeader) == 24);
 inline constexpr uint32_t kMaxTerminationDataSize = 128;
 
+// Also that of kTransferRequest.
 struct DataHeader {
   CommonHeader common;
   uint16_t command_id = 0;

@@ -1,11 +1,10 @@
 #include "nvme/queue.hpp"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <cstddef>
 
 #include "base/checksum.hpp"
+#include "map/map_check.hpp"
 
 namespace symblock::nvme {
 namespace {
@@ -36,7 +35,7 @@ uint16_t check_command(const Command& command, size_t capsule_data_size) {
 Queue::Queue(std::unique_ptr<Connection> connection, Handler& handler)
     : connection_(std::move(connection)),
       handler_(handler),
-      remote_endpoint_(connection_->get_remote_endpoint()) {
+      remote_address_(unmap_ipv4_address(connection_->get_remote_endpoint().host)) {
   connection_->set_handler(*this);
 }
 
@@ -51,9 +50,9 @@ void Queue::handle_input(ByteSpan bytes) {
 
 tl::expected<void, FatalError> Queue::handle_pdu(const Pdu& pdu) {
   if (pdu.type == PduType::kHostTermination) {
-    spdlog::warn("the NVMe host at {} has ended a connection with the fatal status {}",
-                 remote_endpoint_.host,
-                 static_cast<uint16_t>(load_value<TerminationHeader>(pdu.header.data()).status));
+    handler_.report_warning(fmt::format(
+        "the NVMe host at {} has ended a connection with the fatal status {}", remote_address_,
+        static_cast<uint16_t>(load_value<TerminationHeader>(pdu.header.data()).status)));
     close();
     return {};
   }
@@ -63,7 +62,11 @@ tl::expected<void, FatalError> Queue::handle_pdu(const Pdu& pdu) {
   if (!is_initialized_)
     return handle_initialize_request(load_value<InitializeHeader>(pdu.header.data()));
   if (pdu.type == PduType::kCommandCapsule) return handle_capsule(pdu);
-  return make_sequence_error("H2CData has arrived without an R2T");
+  return handler_.handle_host_data(*this, pdu);
+}
+
+void Queue::handle_drain() {
+  if (!has_ended_) handler_.handle_drain(*this);
 }
 
 tl::expected<void, FatalError> Queue::handle_initialize_request(const InitializeHeader& request) {
@@ -88,8 +91,10 @@ tl::expected<void, FatalError> Queue::handle_initialize_request(const Initialize
 }
 
 tl::expected<void, FatalError> Queue::handle_capsule(const Pdu& pdu) {
-  // The host has received none of these responses, so their commands still occupy its queue.
-  if (connection_->get_unsent_size() > depth_ * kMaxResponseSize) {
+  // The host has received no unsent response, so their commands still occupy its queue.
+  const size_t max_unsent_size =
+      id_ == 0 ? depth_ * kMaxResponseSize : 2 * size_t{kMaxIoOutputSize};
+  if (++unanswered_count_ > depth_ || get_unsent_size() > max_unsent_size) {
     return make_sequence_error(fmt::format("more than {} commands are outstanding", depth_));
   }
   const Command command = load_value<CommandCapsule>(pdu.header.data()).command;
@@ -107,26 +112,34 @@ tl::expected<void, FatalError> Queue::handle_capsule(const Pdu& pdu) {
   return {};
 }
 
-void Queue::accept_connect(const Command& command, uint16_t queue_id, uint16_t depth,
-                           uint16_t controller_id) {
+void Queue::join_association(uint16_t controller_id, uint16_t queue_id, uint16_t depth) {
   SYMBLOCK_CHECK(!controller_id_ && depth > 1);
   controller_id_ = controller_id;
   id_ = queue_id;
   depth_ = depth;
   head_ = 1;
-  send_response(command.id, {.result = controller_id});
+}
+
+void Queue::send_data(uint16_t command_id, ByteSpan data) {
+  if (has_ended_ || data.empty()) return;
+  send_pdu(PduType::kControllerData,
+           DataHeader{.common = {.flags = kPduLast},
+                      .command_id = command_id,
+                      .length = static_cast<uint32_t>(data.size())},
+           data);
+}
+
+void Queue::request_transfer(uint16_t command_id, uint16_t transfer_tag, uint32_t size) {
+  if (has_ended_) return;
+  send_pdu(PduType::kTransferRequest,
+           DataHeader{.command_id = command_id, .transfer_tag = transfer_tag, .length = size});
 }
 
 void Queue::send_response(uint16_t command_id, const Response& response) {
   if (has_ended_) return;
-  if (!response.data.empty()) {
-    SYMBLOCK_CHECK(response.data.size() <= kMaxAdminTransferSize);
-    send_pdu(PduType::kControllerData,
-             DataHeader{.common = {.flags = kPduLast},
-                        .command_id = command_id,
-                        .length = static_cast<uint32_t>(response.data.size())},
-             response.data);
-  }
+  SYMBLOCK_CHECK(unanswered_count_ != 0 && response.data.size() <= kMaxAdminTransferSize);
+  --unanswered_count_;
+  send_data(command_id, response.data);
   send_pdu(PduType::kResponseCapsule,
            ResponseCapsule{.result = response.result,
                            .queue_head = head_,
@@ -160,7 +173,10 @@ void Queue::send_pdu(PduType type, Header header, ByteSpan data) {
 }
 
 void Queue::terminate(const FatalError& error) {
-  spdlog::warn("ending the NVMe connection from {}: {}", remote_endpoint_.host, error.message);
+  handler_.report_warning(
+      fmt::format("ending the NVMe connection from {}: {}", remote_address_, error.message));
+  // No limit counts the memory of an ended queue.
+  if (get_unsent_size() > kMaxResponseSize) return close();
   TerminationHeader header{.status = error.status};
   store_value(header.information.data(), error.information);
   send_pdu(PduType::kControllerTermination, header, reader_.get_last_header());

@@ -62,7 +62,7 @@ void describe_io_controller(nvme_id_ctrl& data) {
   data.mnan = kMaxNamespaceCount;
   data.oncs = NVME_CTRL_ONCS_DSM | NVME_CTRL_ONCS_WRITE_ZEROES;
   // Without a volatile cache, Linux would send neither flushes nor FUA.
-  data.vwc = NVME_CTRL_VWC_PRESENT;
+  data.vwc = NVME_CTRL_VWC_PRESENT | (2U << 1);  // A flush names one namespace.
   data.ioccsz = (sizeof(Command) + kMaxCapsuleDataSize) / kCapsuleUnitSize;
   data.iorcsz = 1;
 }
@@ -158,25 +158,30 @@ ByteVector encode_command_effects() {
         nvme_admin_get_features, nvme_admin_async_event, nvme_admin_keep_alive}) {
     log.acs[opcode] = NVME_CMD_EFFECTS_CSUPP;
   }
+  log.iocs[nvme_cmd_flush] = log.iocs[nvme_cmd_read] = NVME_CMD_EFFECTS_CSUPP;
+  for (const uint8_t opcode : {nvme_cmd_write, nvme_cmd_write_zeroes, nvme_cmd_dsm}) {
+    log.iocs[opcode] = NVME_CMD_EFFECTS_CSUPP | NVME_CMD_EFFECTS_LBCC;
+  }
   return encode_structure(log);
 }
 
 ByteVector encode_ana_log(const HostView& view, uint64_t change_count, bool includes_namespaces) {
   const uint32_t id_count = includes_namespaces ? view.namespaces.size() : 0;
+  const uint8_t state = view.is_accessible ? NVME_ANA_STATE_OPTIMIZED : NVME_ANA_STATE_INACCESSIBLE;
   ByteVector bytes = encode_structure(nvme_ana_log{.chgcnt = change_count, .ngrps = 1});
-  append_bytes(bytes, encode_structure(nvme_ana_group_desc{.grpid = kAnaGroupId,
-                                                           .nnsids = id_count,
-                                                           .chgcnt = change_count,
-                                                           .state = NVME_ANA_STATE_OPTIMIZED}));
+  append_bytes(
+      bytes,
+      encode_structure(nvme_ana_group_desc{
+          .grpid = kAnaGroupId, .nnsids = id_count, .chgcnt = change_count, .state = state}));
   if (includes_namespaces) {
     for (const auto& [id, entry] : view.namespaces) append_value(bytes, id);
   }
   return bytes;
 }
 
-ByteVector encode_discovery_log(uint64_t cluster_id, const HostView& view) {
+ByteVector encode_discovery_log(uint64_t cluster_id, const HostView& view, uint64_t generation) {
   ByteVector bytes =
-      encode_structure(nvmf_discovery_log{.genctr = view.generation, .numrec = view.ports.size()});
+      encode_structure(nvmf_discovery_log{.genctr = generation, .numrec = view.ports.size()});
   for (const Port& port : view.ports) {
     nvmf_disc_log_entry entry{.trtype = NVMF_TRTYPE_TCP,
                               .subtype = NVME_NQN_NVME,

@@ -34,6 +34,6 @@ ByteVector encode_firmware_log();
 ByteVector encode_changed_namespaces(const std::set<uint32_t>& ids);
 ByteVector encode_command_effects();
 ByteVector encode_ana_log(const HostView& view, uint64_t change_count, bool includes_namespaces);
-ByteVector encode_discovery_log(uint64_t cluster_id, const HostView& view);
+ByteVector encode_discovery_log(uint64_t cluster_id, const HostView& view, uint64_t generation);
 
 }  // namespace symblock::nvme

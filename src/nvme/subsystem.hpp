@@ -4,10 +4,12 @@
 #include <array>
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "map/nvme_transitions.hpp"
+#include "nvme/authentication.hpp"
 
 namespace symblock::nvme {
 
@@ -30,8 +32,11 @@ struct Port {
 struct HostView {
   std::map<uint32_t, Namespace> namespaces;  // By ID. At most kMaxNamespaceCount.
   std::vector<Port> ports;                   // In the order of the host's discovery log.
-  // Must be equal on all ports for equal contents, and increase with each change of `ports`.
-  uint64_t generation = 0;
+  MapVersion map_version = 0;
+  std::string host_name;
+  MapVersion key_version = 0;          // An association ends when it changes.
+  std::optional<ChapSecrets> secrets;  // Unless the host is bound to its addresses.
+  bool is_accessible = true;           // False once the controller is about to exit.
 };
 
 }  // namespace symblock::nvme

@@ -1,7 +1,4 @@
 // An NVMe/TCP target on one reactor: its connections, and the associations that they form.
-//
-// It serves discovery and admin commands, and refuses every I/O command. No node runs it: a host
-// repeats a write on another path at once, so writes first need a fence (journal/nvme-target.md).
 #pragma once
 
 #include <functional>
@@ -9,20 +6,29 @@
 #include <map>
 #include <memory>
 
+#include "base/log_limiter.hpp"
 #include "nvme/association.hpp"
-#include "nvme/queue.hpp"
+#include "nvme/io_handler.hpp"
 
 namespace symblock::nvme {
+
+// Of one host NQN and address, and the enabled ones of one host.
+inline constexpr int kMaxHostAssociationCount = 16;
 
 struct TargetOptions {
   uint64_t cluster_id = 0;
   // No other target of the cluster may use these IDs. Each association has one.
   uint16_t first_controller_id = 1;
   uint16_t controller_id_count = 256;
-  // Returns nothing if the host with that NQN may not connect from that address.
-  std::function<std::optional<HostView>(const std::string& host_nqn, const std::string& address)>
+  // Fails with EACCES if the host with that NQN may not connect from that address. After any other
+  // error, the host may try again.
+  std::function<Result<HostView>(const std::string& host_nqn, const std::string& address)>
       find_host;
-  // For a connection without a successful Connect command, or after a fatal error.
+  // Runs when a host enables a controller, and again after each batch while it returns null. The
+  // handler stays valid until its `end`.
+  std::function<IoHandler*(const HostView& view, IoHandler::Callbacks callbacks)> open_io;
+  // For a connection that has not connected and authenticated or has had a fatal error, and for
+  // open_io.
   Duration connect_timeout = std::chrono::seconds(10);
   uint32_t max_unconnected_count = 256;
   // If the host sets none, as for a single discovery.
@@ -43,7 +49,7 @@ class Target final : private Queue::Handler {
         : queue(std::move(connection), handler) {}
 
     Queue queue;
-    std::optional<Timestamp> close_time;  // Set while it is in no association.
+    std::optional<Timestamp> close_time;  // Set while it is not in service.
   };
 
   struct AssociationEntry {
@@ -52,10 +58,27 @@ class Target final : private Queue::Handler {
     std::array<uint8_t, 16> host_id{};
     Timestamp keep_alive_time{};
     std::array<Queue*, 1 + kMaxIoQueueCount> queues{};  // By ID. The admin queue is never null.
+    // By queue ID. Null unless the host must authenticate.
+    std::array<std::unique_ptr<Authenticator>, 1 + kMaxIoQueueCount> authenticators{};
+    IoHandler* io = nullptr;                    // Set while an I/O controller is ready.
+    std::optional<Timestamp> challenge_time{};  // Since then, a write has waited for a probe.
+
+    [[nodiscard]] bool is_authenticated(uint16_t queue_id) const {
+      return authenticators[queue_id] == nullptr || authenticators[queue_id]->is_authenticated();
+    }
+  };
+
+  // A Property Set command that enables an I/O controller, and waits for open_io.
+  struct PendingEnable {
+    Command command;
+    Timestamp deadline{};
   };
 
   void handle_command(Queue& queue, const Command& command, ByteSpan data) override;
+  tl::expected<void, FatalError> handle_host_data(Queue& queue, const Pdu& pdu) override;
+  void handle_drain(Queue& queue) override;
   void handle_queue_end(Queue& queue) override;
+  void report_warning(const std::string& message) override;
 
   // Each returns the error, or nothing if it has accepted the queue.
   std::optional<Response> connect_queue(Queue& queue, const Command& command, ByteSpan data);
@@ -63,19 +86,33 @@ class Target final : private Queue::Handler {
                                               const nvmf_connect_data& data);
   std::optional<Response> connect_io_queue(Queue& queue, const Command& command,
                                            const nvmf_connect_data& data);
-  std::optional<uint16_t> allocate_controller_id();
-  void check_timeouts();
+  void accept_queue(AssociationEntry& entry, Queue& queue, const Command& command);
+  uint16_t allocate_controller_id();
 
+  // Returns null if the queue is in no association.
+  AssociationEntry* find_association(const Queue& queue);
+  void authenticate_queue(AssociationEntry& entry, Queue& queue, const Command& command,
+                          ByteSpan data);
+  void handle_admin_command(AssociationEntry& entry, const Command& command);
+  void enable_controllers();
+  void check_timeouts();
+  void check_association_timeouts(AssociationEntry& entry);
+
+  static void execute_admin_command(AssociationEntry& entry, const Command& command);
   static void send_notice(AssociationEntry& entry);
-  static void close_io_queues(AssociationEntry& entry);
+  static void end_io(AssociationEntry& entry);
 
   Reactor& reactor_;
   const TargetOptions options_;
   std::list<QueueEntry> queues_;
   std::map<uint16_t, AssociationEntry> associations_;  // By controller ID.
+  std::map<uint16_t, PendingEnable> pending_enables_;  // By controller ID.
   uint16_t next_controller_index_ = 0;
   uint32_t unconnected_count_ = 0;
+  uint32_t warning_count_ = 0;  // In the current interval of the limiter.
+  LogLimiter warning_limiter_;
   std::unique_ptr<Registration> timer_;
+  std::unique_ptr<Registration> batch_hook_;
 };
 
 }  // namespace symblock::nvme

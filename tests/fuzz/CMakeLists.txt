@@ -23,7 +23,7 @@ add_symblock_fuzzer(cache SOURCES cache_fuzzer.cpp LIBRARIES symblock_format_sam
 add_symblock_fuzzer(datagram SOURCES datagram_fuzzer.cpp LIBRARIES symblock_wire)
 add_symblock_fuzzer(map SOURCES map_fuzzer.cpp LIBRARIES symblock_format_samples symblock_etcd)
 add_symblock_fuzzer(nbd SOURCES nbd_fuzzer.cpp LIBRARIES symblock_nbd symblock_fake_cluster)
-add_symblock_fuzzer(nvme SOURCES nvme_fuzzer.cpp LIBRARIES symblock_nvme)
+add_symblock_fuzzer(nvme SOURCES nvme_fuzzer.cpp LIBRARIES symblock_nvme symblock_fake_cluster)
 add_symblock_fuzzer(pool SOURCES pool_fuzzer.cpp LIBRARIES symblock_format_samples)
 add_symblock_fuzzer(
   native

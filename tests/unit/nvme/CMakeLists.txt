@@ -1,1 +1,1 @@
-add_symblock_test(nvme symblock_nvme symblock_simulation)
+add_symblock_test(nvme symblock_nvme symblock_fake_cluster)

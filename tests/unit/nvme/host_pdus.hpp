@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "base/checksum.hpp"
+#include "base/types.hpp"
 #include "nvme/protocol.hpp"
 
 namespace symblock::nvme {
@@ -77,6 +78,56 @@ inline Command make_get_log_page(uint8_t log_id, uint32_t size, uint32_t offset 
           .dword10 = log_id | (last_dword << 16),
           .dword11 = last_dword >> 16,
           .dword12 = offset};
+}
+
+// A read, a write whose data follows an R2T, or Write Zeroes.
+inline Command make_transfer(uint8_t opcode, uint32_t namespace_id, uint64_t offset,
+                             uint32_t size) {
+  return {.opcode = opcode,
+          .namespace_id = namespace_id,
+          .data = {.length = opcode == nvme_cmd_write_zeroes ? 0 : size},
+          .dword10 = static_cast<uint32_t>(offset / kSectorSize),
+          .dword12 = size / kSectorSize - 1};
+}
+
+inline Command make_capsule_write(uint32_t namespace_id, uint64_t offset, uint32_t size) {
+  Command command = make_transfer(nvme_cmd_write, namespace_id, offset, size);
+  command.data.type = DescriptorType::kInCapsule;
+  return command;
+}
+
+inline Command make_deallocation(uint32_t namespace_id, uint32_t range_count) {
+  return {.opcode = nvme_cmd_dsm,
+          .namespace_id = namespace_id,
+          .data = {.length = range_count * uint32_t{sizeof(nvme_dsm_range)},
+                   .type = DescriptorType::kInCapsule},
+          .dword10 = range_count - 1,
+          .dword11 = NVME_DSMGMT_AD};
+}
+
+inline Command make_authentication(uint8_t type, uint32_t size) {
+  const bool is_send = type == nvme_fabrics_type_auth_send;
+  return {.opcode = nvme_admin_fabrics,
+          .namespace_id = type,
+          .data = {.length = size,
+                   .type = is_send ? DescriptorType::kInCapsule : DescriptorType::kTransport},
+          .dword10 = 0xe9010100,
+          .dword11 = size};
+}
+
+// Offers DH-HMAC-CHAP with one hash and one group, whose IDs are both 1.
+inline ByteVector encode_chap_negotiation() {
+  ByteVector message(72);
+  for (const size_t offset : {7, 8, 10, 11, 12, 42}) message[offset] = std::byte{1};
+  return message;
+}
+
+// Its response is all zeros.
+inline ByteVector encode_chap_reply(uint8_t public_key) {
+  ByteVector message(16 + 2 * 32 + 256);
+  store_value(message.data(), std::array<uint16_t, 6>{0x0201, 0, 0, 32, 0, 256});
+  message.back() = std::byte{public_key};
+  return message;
 }
 
 }  // namespace symblock::nvme

@@ -3,8 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "simulation/engine/process.hpp"
-#include "simulation/engine/world.hpp"
-#include "unit/nvme/host_pdus.hpp"
+#include "unit/nvme/raw_host.hpp"
 
 namespace symblock::nvme {
 namespace {
@@ -14,79 +13,28 @@ using std::chrono::seconds;
 constexpr uint64_t kTestClusterId = 0xc1;
 constexpr uint16_t kPermanentConnectError = NVME_SC_DNR | kCommandSpecificStatus;
 
-// Its functions run the world until the target has answered. It uses no digests.
-class HostQueue final : private StreamHandler {
- public:
-  HostQueue(simulation::World& world, Reactor& reactor)
-      : world_(world), connection_(reactor.connect({"target", 4420}, *this)) {}
-
-  void send(ByteSpan bytes) { store_bytes(connection_->append_output(bytes.size()), bytes); }
-
-  // Returns a header of zeros if no PDU arrives within a second.
-  ByteVector receive_pdu() {
-    const auto get_size = [this] { return load_value<CommonHeader>(input_.data()).pdu_size; };
-    if (!world_.run_until(
-            [&] { return input_.size() >= sizeof(CommonHeader) && input_.size() >= get_size(); },
-            seconds(1))) {
-      return ByteVector(sizeof(ResponseCapsule));
-    }
-    const ByteVector pdu(input_.begin(), input_.begin() + get_size());
-    input_.erase(input_.begin(), input_.begin() + std::ssize(pdu));
-    return pdu;
+// These tests send no I/O command.
+class IdleIoHandler final : public IoHandler {
+  void handle_command(Queue& /*queue*/, const Command& /*command*/, ByteSpan /*data*/) override {
+    ADD_FAILURE();
   }
-
-  std::optional<Response> receive_response() {
-    Response response;
-    ByteVector pdu = receive_pdu();
-    if (const auto header = load_value<CommonHeader>(pdu.data());
-        header.type == PduType::kControllerData) {
-      data_offset = header.data_offset;
-      response.data.assign(pdu.begin() + data_offset, pdu.end());
-      pdu = receive_pdu();
-    }
-    const auto capsule = load_value<ResponseCapsule>(pdu.data());
-    if (capsule.common.type != PduType::kResponseCapsule) return std::nullopt;
-    response.status = capsule.shifted_status >> 1;
-    response.result = capsule.result;
-    return response;
+  tl::expected<void, FatalError> handle_host_data(Queue& /*queue*/, const Pdu& /*pdu*/) override {
+    return {};
   }
-
-  void initialize(uint8_t data_alignment = 0) {
-    send(encode_pdu(PduType::kInitializeRequest,
-                    InitializeHeader{.data_alignment = data_alignment}));
-    EXPECT_EQ(load_value<CommonHeader>(receive_pdu().data()).type, PduType::kInitializeResponse);
-  }
-
-  Response connect(ConnectParameters parameters) {
-    if (parameters.subsystem_nqn.empty())
-      parameters.subsystem_nqn = get_subsystem_nqn(kTestClusterId);
-    send(encode_connect(parameters));
-    return receive_response().value();
-  }
-
-  Response execute(const Command& command) {
-    send(encode_capsule(command));
-    return receive_response().value();
-  }
-
-  void close() { connection_.reset(); }
-  void pause_input() { connection_->set_input_paused(true); }
-
-  bool is_closed = false;
-  uint8_t data_offset = 0;
-
- private:
-  void handle_input(ByteSpan bytes) override { append_bytes(input_, bytes); }
-  void handle_close(int /*error*/) override { is_closed = true; }
-
-  simulation::World& world_;
-  std::unique_ptr<Connection> connection_;
-  ByteVector input_;
+  void handle_drain() override {}
+  void update_view(const HostView& /*view*/) override {}
+  [[nodiscard]] bool needs_probe() const override { return false; }
+  [[nodiscard]] bool has_challenges() const override { return false; }
+  void start_probe() override {}
+  void confirm_probe() override {}
+  void end() override {}
 };
 
 class NvmeTarget : public testing::Test {
  protected:
-  HostQueue& open_socket() { return queues.emplace_back(world, host_reactor); }
+  HostQueue& open_socket() {
+    return queues.emplace_back(world, host_reactor, Endpoint{"target", 4420}, kTestClusterId);
+  }
 
   HostQueue& open_queue(uint8_t data_alignment = 0) {
     HostQueue& queue = open_socket();
@@ -123,15 +71,20 @@ class NvmeTarget : public testing::Test {
   Reactor& host_reactor = host_process.add_reactor();
   std::map<std::string, HostView> views{{"host", {.namespaces = {{5, {1, kExtentSize, true}}}}},
                                         {"other", {}}};
-  Target target{target_reactor,
-                {.cluster_id = kTestClusterId,
-                 .first_controller_id = 256,
-                 .controller_id_count = 3,
-                 .find_host =
-                     [this](const std::string& nqn, const std::string& /*address*/) {
-                       return views.contains(nqn) ? std::optional(views[nqn]) : std::nullopt;
-                     },
-                 .max_unconnected_count = 8}};
+  IdleIoHandler io_handler;
+  bool has_session = true;
+  Target target{
+      target_reactor,
+      {.cluster_id = kTestClusterId,
+       .first_controller_id = 256,
+       .controller_id_count = 3,
+       .find_host = [this](const std::string& nqn,
+                           const std::string& /*address*/) -> Result<HostView> {
+         if (views.contains(nqn)) return views[nqn];
+         return make_error(EACCES, "unknown");
+       },
+       .open_io = [this](const auto&, const auto&) { return has_session ? &io_handler : nullptr; },
+       .max_unconnected_count = 8}};
   std::unique_ptr<Registration> listener =
       target_reactor.listen({"target", 4420}, std::bind_front(&Target::accept_connection, &target))
           .value();
@@ -178,11 +131,41 @@ TEST_F(NvmeTarget, AnIoQueueJoinsOnlyItsOwnAssociationAndOnlyOnce) {
   EXPECT_EQ(queue.connect({.controller_id = controller_id, .queue_id = 2}).status, 0);
 }
 
-TEST_F(NvmeTarget, ServesNoIoCommand) {
-  enable_controller();
-  EXPECT_EQ(
-      connect_io_queue(1).execute({.opcode = nvme_cmd_write_zeroes, .namespace_id = 5}).status,
-      NVME_SC_DNR | NVME_SC_INVALID_OPCODE);
+TEST_F(NvmeTarget, AControllerIsEnabledOnlyWithASession) {
+  has_session = false;
+  HostQueue& abandoned_queue = open_queue();
+  controller_id = abandoned_queue.connect({}).result;
+  abandoned_queue.submit(make_set_configuration(1));
+  EXPECT_FALSE(abandoned_queue.receive_response());
+  EXPECT_EQ(open_queue().connect({.controller_id = controller_id, .queue_id = 1}).status,
+            NVME_SC_CMD_SEQ_ERROR);
+  EXPECT_TRUE(world.run_until([&] { return abandoned_queue.is_closed; }, seconds(11)));
+
+  HostQueue& queue = open_queue();
+  queue.connect({});
+  queue.submit(make_set_configuration(1));
+  EXPECT_FALSE(queue.receive_response());
+  has_session = true;
+  EXPECT_EQ(queue.receive_response().value().status, 0);
+}
+
+TEST_F(NvmeTarget, RepeatsTheNoticeUntilTheHostAcceptsANamespace) {
+  HostQueue& queue = enable_controller();
+  queue.execute({.opcode = nvme_admin_set_features,
+                 .dword10 = NVME_FEAT_FID_ASYNC_EVENT,
+                 .dword11 = kNamespaceNotice});
+  queue.answers_notices = true;
+  queue.send_event_request();
+  for (const int identify_count : {1, 1, 2}) {
+    queue.execute(make_get_log_page(NVME_LOG_LID_CHANGED_NS, 4));
+    queue.execute(make_identify(NVME_IDENTIFY_CNS_NS_DESC_LIST, 5));
+    for (int index = 0; index < identify_count; ++index) {
+      queue.execute(make_identify(NVME_IDENTIFY_CNS_NS, 5));
+    }
+    const uint32_t notice_count = queue.notice_count;
+    EXPECT_EQ(world.run_until([&] { return queue.notice_count > notice_count; }, seconds(40)),
+              identify_count == 1);
+  }
 }
 
 TEST_F(NvmeTarget, AFailedQueueOrAResetEndsTheWholeAssociation) {
@@ -248,7 +231,7 @@ TEST_F(NvmeTarget, AMalformedPduEndsOnlyItsAssociation) {
 TEST_F(NvmeTarget, EndsAnAssociationThatExceedsItsQueueDepth) {
   HostQueue& queue = enable_controller();
   const HostQueue& io_queue = connect_io_queue(1);
-  queue.pause_input();
+  queue.set_input_paused(true);
   for (int index = 0; index < 1000; ++index) {
     queue.send(encode_capsule(make_get_log_page(NVME_LOG_LID_ANA, kMaxAdminTransferSize)));
   }
@@ -318,7 +301,7 @@ TEST_F(NvmeTarget, NotifiesADiscoveryControllerAndDisconnectsARemovedHost) {
                  .dword10 = NVME_FEAT_FID_ASYNC_EVENT,
                  .dword11 = kDiscoveryNotice});
   queue.send(encode_capsule({.opcode = nvme_admin_async_event}));
-  views["host"] = {.ports = {{1, {"::1", 4420}}}, .generation = 7};
+  views["host"] = {.ports = {{1, {"::1", 4420}}}, .map_version = 7};
   refresh_views();
   EXPECT_EQ(queue.receive_response().value().result, 0x70f002);
   const ByteVector header = queue.execute(make_get_log_page(NVME_LOG_LID_DISCOVER, 16)).data;

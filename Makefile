@@ -39,7 +39,11 @@ unit-test: configure-tests
 	ctest --test-dir build/test -j $(JOBS) --timeout 900 --output-on-failure --no-tests=error
 
 build/guest-kernel: | build packages-test
-	tools/download-guest-kernel $@
+	tools/download-guest-kernel linux-image-cloud-amd64 $@
+
+# Debian 12's default kernel has no NVMe authentication.
+build/guest-kernel-6.12: | build packages-test
+	tools/download-guest-kernel linux-image-6.12-cloud-amd64 $@
 
 # Writes this release's fixture of the stored formats.
 format-fixture: build configure-tests
@@ -56,8 +60,7 @@ fuzz: packages-build packages-test packages-fuzz
 	cd build/fuzz && printf '%s\n' $(FUZZ_TARGETS) | xargs -P $(JOBS) -I NAME env bin/NAME_fuzzer \
 		-max_total_time=$(FUZZ_SECONDS) -max_len=16384 -timeout=60 -artifact_prefix=NAME- corpus/NAME
 
-system-test: package configure-tests build/guest-kernel
-	cmake --build build/test -j $(JOBS) --target nvme_target
+system-test: package build/guest-kernel build/guest-kernel-6.12
 	$(PYTHON) -m pytest -n $(SYSTEM_TEST_JOBS) tests/system
 
 lint: configure-tests packages-lint

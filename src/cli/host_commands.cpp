@@ -11,6 +11,7 @@
 #include "management/host_operations.hpp"
 #include "management/session_operations.hpp"
 #include "management/volume_usage.hpp"
+#include "nvme/authentication.hpp"
 
 namespace symblock {
 namespace {
@@ -30,7 +31,18 @@ Json describe_host(const ClusterMap& map, const Host& host) {
           {"session_count",
            std::ranges::count(std::views::values(*map.sessions), host.id, &Session::host_id)},
           {"read_write_volumes", writable_names},
-          {"read_only_volumes", read_only_names}};
+          {"read_only_volumes", read_only_names},
+          {"nqn", host.nvme.nqn.empty() ? Json() : Json(host.nvme.nqn)},
+          {"nvme_addresses", host.nvme.addresses}};
+}
+
+// By volume name.
+Json describe_namespaces(const ClusterMap& map, const Host& host) {
+  Json ids = Json::object();
+  for (const Grant& grant : host.grants) {
+    if (grant.namespace_id != 0) ids[map.find_volume(grant.volume_id)->name] = grant.namespace_id;
+  }
+  return ids;
 }
 
 // A host sees only itself.
@@ -65,10 +77,39 @@ void add_host_show_command(CLI::App& noun, CommandOptions& client) {
     Json description = describe_host(*map, host);
     description["attached_volumes"] = volume_names;
     description["session_owners"] = owners;
+    description["nvme_namespaces"] = describe_namespaces(*map, host);
     print_object(description, client.is_json);
   };
   add_client_command(noun, "show", "Show one host, its grants and its connections", client,
                      show_host)
+      .add_option("HOST", *name, "The host's name")
+      ->required();
+}
+
+void print_nvme_secrets(ClusterConnection& connection, const std::string& name, bool is_json) {
+  const MapPointer map = connection.fetch_map();
+  const Host& host = require_host(*map, name, connection.get_host_name());
+  if (host.nvme.nqn.empty() || !host.nvme.addresses.empty()) {
+    throw CommandError(EINVAL, "host {:?} has no NVMe secrets, because it {}", name,
+                       host.nvme.nqn.empty() ? "has no --nqn" : "is bound to its --nvme-address");
+  }
+  const Credential& credential = connection.get_config().credential;
+  const nvme::ChapSecrets secrets =
+      nvme::derive_chap_secrets(credential.role == CredentialRole::kHost
+                                    ? credential
+                                    : derive_host_credential(credential, name, host.key_version));
+  print_object({{"dhchap_secret", nvme::format_chap_secret(secrets.host)},
+                {"dhchap_ctrl_secret", nvme::format_chap_secret(secrets.controller)}},
+               is_json);
+}
+
+void add_host_secrets_command(CLI::App& noun, CommandOptions& client) {
+  const auto name = std::make_shared<std::string>();
+  add_client_command(noun, "secrets", "Print the secrets with which a host connects over NVMe",
+                     client,
+                     [name, &client](ClusterConnection& connection) {
+                       print_nvme_secrets(connection, *name, client.is_json);
+                     })
       .add_option("HOST", *name, "The host's name")
       ->required();
 }
@@ -133,6 +174,15 @@ void add_key_command(CLI::App& noun, const std::string& name, const std::string&
       .add_option("-o,--output", *path,
                   "The host's new client file, or - for stdout (default: HOST.toml)")
       ->type_name("FILE");
+  CLI::Option* nqn =
+      command
+          .add_option("--nqn", request->nvme.nqn, "The host's NVMe name, from /etc/nvme/hostnqn")
+          ->type_name("NQN");
+  command
+      .add_option("--nvme-address", request->nvme.addresses,
+                  "Admit that NQN only from these IP addresses, and without authentication")
+      ->type_name("ADDRESS")
+      ->needs(nqn);
   if (operation == AdminOperation::kRekeyHost) add_host_detach_flag(command, *request);
 }
 
@@ -189,6 +239,7 @@ void add_host_commands(CLI::App& root, CommandOptions& client) {
       noun, "list", "List the hosts and their grants", client,
       [&client](ClusterConnection& connection) { print_hosts(connection, client.is_json); });
   add_host_show_command(noun, client);
+  add_host_secrets_command(noun, client);
   add_grant_command(noun, client);
   const auto [revoke, request] =
       add_host_command(noun, "revoke", "End a host's access to volumes, and wait for its writes",

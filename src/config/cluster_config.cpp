@@ -71,6 +71,14 @@ NbdConfig read_nbd(TableReader& reader) {
   return nbd;
 }
 
+std::optional<NvmeConfig> read_nvme(TableReader& reader) {
+  NvmeConfig nvme;
+  reader.read_endpoint("nvme_listen", nvme.endpoint);
+  reader.read_integer("nvme_threads", nvme.thread_count);
+  reader.read_string("nvme_advertised_address", nvme.advertised_address);
+  return reader.has_key("nvme_listen") ? std::optional(nvme) : std::nullopt;
+}
+
 ControllerConfig read_controller(TableReader& reader) {
   ControllerConfig controller;
   read_node(reader, controller);
@@ -79,6 +87,7 @@ ControllerConfig read_controller(TableReader& reader) {
   reader.read_path("cache_path", controller.cache_path);
   NbdConfig nbd = read_nbd(reader);
   if (reader.has_key("nbd_listen")) controller.nbd = std::move(nbd);
+  controller.nvme = read_nvme(reader);
   return controller;
 }
 
@@ -145,11 +154,20 @@ void insert_nbd(toml::table& table, const NbdConfig& nbd) {
   table.insert("nbd_threads", int64_t{nbd.thread_count});
 }
 
+void insert_nvme(toml::table& table, const NvmeConfig& nvme) {
+  table.insert("nvme_listen", format_endpoint_text(nvme.endpoint));
+  table.insert("nvme_threads", int64_t{nvme.thread_count});
+  if (!nvme.advertised_address.empty()) {
+    table.insert("nvme_advertised_address", nvme.advertised_address);
+  }
+}
+
 toml::table make_table(const ControllerConfig& controller) {
   toml::table table = make_node_table(controller);
   table.insert("cache_size", format_exact_size(controller.cache_size));
   table.insert("cache_path", controller.cache_path.string());
   if (controller.nbd) insert_nbd(table, *controller.nbd);
+  if (controller.nvme) insert_nvme(table, *controller.nvme);
   return table;
 }
 

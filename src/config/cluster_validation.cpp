@@ -115,9 +115,10 @@ class ClusterValidator {
     reserve_resource(key, address, (path / "").lexically_normal().parent_path());
   }
 
-  void check_thread_count(std::string_view key, uint32_t count) {
-    check_value(count >= 1 && count <= kMaxThreadCount, key, count,
-                fmt::format("expected 1 to {}", kMaxThreadCount));
+  void check_thread_count(std::string_view key, uint32_t count,
+                          uint32_t max_count = kMaxThreadCount) {
+    check_value(count >= 1 && count <= max_count, key, count,
+                fmt::format("expected 1 to {}", max_count));
   }
 
   void check_storage_size(std::string_view key, uint64_t size, uint32_t shard_count,
@@ -185,6 +186,16 @@ class ClusterValidator {
                 "expected a host's name");
   }
 
+  void check_nvme(const NvmeConfig& nvme, const std::string& address) {
+    check_value(nvme.endpoint.port != 0, "nvme_listen", format_endpoint_text(nvme.endpoint),
+                "expected ADDRESS:PORT");
+    reserve_port("nvme_listen", address, nvme.endpoint.port);
+    check_thread_count("nvme_threads", nvme.thread_count, kMaxNvmeThreadCount);
+    check_value(nvme.advertised_address.empty() || is_canonical_address(nvme.advertised_address),
+                "nvme_advertised_address", nvme.advertised_address,
+                "expected a numeric IP address, with IPv6 in its shortest lowercase form");
+  }
+
   void check_controller(const ControllerConfig& controller) {
     check_node("controller", controller);
     const std::string& address = controller.control_endpoint.host;
@@ -192,6 +203,7 @@ class ClusterValidator {
     check_storage_size("cache_size", controller.cache_size, controller.shard_count,
                        kMinShardCacheSize + kExtentSize);
     reserve_path("cache_path", address, controller.cache_path);
+    if (controller.nvme) check_nvme(*controller.nvme, address);
     if (!controller.nbd) return;
     check_nbd(*controller.nbd);
     const Endpoint& endpoint = controller.nbd->endpoint;

@@ -5,6 +5,7 @@
 #include "management/node_description.hpp"
 #include "management/redundancy_estimate.hpp"
 #include "map/pool_placement.hpp"
+#include "map/nvme_transitions.hpp"
 #include "map/volume_access.hpp"
 
 namespace symblock {
@@ -18,6 +19,7 @@ Json describe_status(const ClusterStatus& status, bool is_abbreviated) {
   return {{"health", get_health_name(status.get_health())},
           {"map_version", status.map->version},
           {"is_stopping", status.map->settings.is_stopping},
+          {"nvme_subsystem_nqn", get_subsystem_nqn(status.map->settings.cluster_id)},
           {"volume_count", status.map->volumes->size()},
           {"provisioned_bytes", compute_provisioned_bytes(*status.map)},
           {"usable_bytes", status.estimate_storable_bytes()},

@@ -262,18 +262,24 @@ void add_shard_metrics(FamilyBuilder& builder, const MetricSources& sources) {
                         "From the arrival of a request to its reply.", sources.shards);
 }
 
-void add_nbd_metrics(FamilyBuilder& builder, const std::vector<const RequestMetrics*>& threads) {
-  builder.add_latencies("nbd_request_duration_seconds",
-                        "From the start of an NBD request to its reply, failovers included.",
-                        threads);
+void add_front_end_metrics(FamilyBuilder& builder, const std::string& prefix,
+                           std::string_view protocol,
+                           const std::vector<const RequestMetrics*>& threads) {
+  if (threads.empty()) return;
+  builder.add_latencies(
+      prefix + "_request_duration_seconds",
+      fmt::format("From the start of an {} request to its reply, failovers included.", protocol)
+          .c_str(),
+      threads);
   uint64_t error_count = 0;
   uint64_t checksum_failure_count = 0;
   for (const RequestMetrics* thread : threads) {
     error_count += thread->error_count;
     checksum_failure_count += thread->checksum_failure_count;
   }
-  builder.add_value("nbd_errors_total", "Valid NBD requests that failed.", error_count);
-  builder.add_value("nbd_checksum_failures_total",
+  builder.add_value(prefix + "_errors_total",
+                    fmt::format("Valid {} requests that failed.", protocol).c_str(), error_count);
+  builder.add_value(prefix + "_checksum_failures_total",
                     "Transfers to or from controllers that failed their checksums.",
                     checksum_failure_count);
 }
@@ -294,7 +300,8 @@ std::vector<prometheus::MetricFamily> collect_metric_families(const MetricSource
     add_membership_metrics(builder, *node, map.get());
     add_shard_metrics(builder, sources);
   }
-  if (!sources.nbd_threads.empty()) add_nbd_metrics(builder, sources.nbd_threads);
+  add_front_end_metrics(builder, "nbd", "NBD", sources.nbd_threads);
+  add_front_end_metrics(builder, "nvme", "NVMe", sources.nvme_threads);
   return builder.take_families();
 }
 

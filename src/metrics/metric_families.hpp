@@ -24,6 +24,7 @@ struct MetricSources {
   const Node* node = nullptr;
   std::function<NodeMetrics()> read_node_metrics;
   std::vector<const RequestMetrics*> shards;
+  std::vector<const RequestMetrics*> nvme_threads;
 };
 
 std::vector<prometheus::MetricFamily> collect_metric_families(const MetricSources& sources);

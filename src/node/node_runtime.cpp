@@ -8,6 +8,7 @@
 #include "etcd/etcd_map_database.hpp"
 #include "io/endpoint_text.hpp"
 #include "map/map_format.hpp"
+#include "node/nvme_service.hpp"
 #include "node/process.hpp"
 #include "node/storage_lock.hpp"
 #include "node/write_ahead_database.hpp"
@@ -41,7 +42,11 @@ NodeRuntime::NodeRuntime(const ClusterConfig& config, const NodeConfig& node, No
             .max_cluster_version = kMaxClusterVersion},
       metrics_endpoint_(node.metrics_endpoint),
       map_writer_(node.data_directory),
-      metrics_(node.shard_count) {}
+      metrics_(node.shard_count) {
+  if (const ControllerConfig* controller = find_config(config.controllers, node.name)) {
+    node_.nvme_endpoint = get_advertised_nvme_endpoint(*controller);
+  }
+}
 
 NodeRuntime::~NodeRuntime() {
   if (!control_thread_) return;
@@ -169,6 +174,7 @@ void NodeRuntime::add_process_metrics(NodeMetrics& metrics) {
 
 MetricSources NodeRuntime::make_metric_sources() {
   MetricSources sources{config_.cluster_id, node_.name, &store_, nbd_metrics_, &node_};
+  sources.nvme_threads = nvme_metrics_;
   sources.read_node_metrics = [this] {
     NodeMetrics metrics;
     control_thread_->run_and_wait([&] { metrics = control_loop_->read_metrics(); });

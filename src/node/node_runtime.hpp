@@ -42,6 +42,9 @@ class NodeRuntime {
   void set_nbd_metrics(std::vector<const RequestMetrics*> threads) {
     nbd_metrics_ = std::move(threads);
   }
+  void set_nvme_metrics(std::vector<const RequestMetrics*> threads) {
+    nvme_metrics_ = std::move(threads);
+  }
 
   [[nodiscard]] ControlPort& get_control_port() { return *control_loop_; }
   [[nodiscard]] const ThreadGroup& get_shard_threads() const { return shard_threads_; }
@@ -66,6 +69,7 @@ class NodeRuntime {
   Node node_;
   std::optional<Endpoint> metrics_endpoint_;
   std::vector<const RequestMetrics*> nbd_metrics_;
+  std::vector<const RequestMetrics*> nvme_metrics_;
   std::filesystem::path cache_path_;
   bool is_cache_file_deleted_ = false;
   std::optional<bool> has_ecc_memory_ = detect_ecc_memory();

@@ -24,6 +24,7 @@
 #include "node/cache_owner.hpp"
 #include "node/nbd_service.hpp"
 #include "node/node_runtime.hpp"
+#include "node/nvme_service.hpp"
 #include "node/pool_layout.hpp"
 #include "node/process.hpp"
 #include "node/reseed.hpp"
@@ -116,6 +117,13 @@ Result<void> run_controller_shards(
                             runtime.get_identity(0).incarnation, runtime.get_map_store());
     if (!nbd) return tl::unexpected(nbd.error());
     runtime.set_nbd_metrics((*nbd)->list_metrics());
+  }
+  Result<std::unique_ptr<NvmeService>> nvme;
+  if (controller.nvme) {
+    nvme = NvmeService::start(config, controller, runtime.get_identity(0).incarnation,
+                              runtime.get_map_store());
+    if (!nvme) return tl::unexpected(nvme.error());
+    runtime.set_nvme_metrics((*nvme)->list_metrics());
   }
   disable_huge_page_faults();
   const std::jthread image_removal = start_cache_image_removal(

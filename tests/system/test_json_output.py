@@ -28,7 +28,8 @@ COMMAND_LINES = """
     volume locate disk 0
     volume attach disk
     volume detach disk
-    host create web --output {output}/web.toml
+    host create web --output {output}/web.toml --nqn nqn.web
+    host secrets web
     host list
     host show web
     host grant web disk

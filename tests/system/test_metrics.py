@@ -41,8 +41,8 @@ def test_dashboard_queries_are_valid(tmp_path):
     assert f"{len(rules)} rules found" in run_tool("promtool", "check", "rules", path)
 
 
-def test_rules_dashboard_and_documentation_match_the_served_metrics(cluster):
-    texts = scrape_nodes(cluster)
+def test_rules_dashboard_and_documentation_match_the_served_metrics(start_cluster):
+    texts = scrape_nodes(start_cluster(nvme="true"))
     assert len(texts) == 7
     for text in texts.values():
         run_tool("promtool", "check", "metrics", input=text)

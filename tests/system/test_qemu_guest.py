@@ -1,13 +1,11 @@
 """A Linux guest under software emulation, with a virtio disk on a symblock volume."""
 
 import contextlib
-import hashlib
-import re
 import subprocess
 import urllib.parse
 
 from harness import wait_until
-from linux_guest import make_qemu_command
+from linux_guest import check_file_system, create_file_system, make_qemu_command
 from volume_data import BLOCK_SIZE, TOOL_TIMEOUT_SECONDS, run_tool
 
 
@@ -30,12 +28,9 @@ class Guest:
                    TOOL_TIMEOUT_SECONDS)
 
     def finish(self):
-        """Returns the checksum of each file's last contents."""
+        """Returns the console's output."""
         self.process.communicate(b"stop\n", timeout=TOOL_TIMEOUT_SECONDS)
-        console = self.read_console()
-        assert "guest finished" in console and "I/O error" not in console, console
-        return {name: checksum
-                for checksum, name in re.findall(r"checksum (\w+) +/mnt/(\S+)", console)}
+        return self.read_console()
 
 
 @contextlib.contextmanager
@@ -61,8 +56,7 @@ def test_guest_verifies_its_disk_through_node_failures(start_cluster, scratch_di
     cluster.create_volume("guest", "64M")
     uri = cluster.get_volume_uri("guest")
     image_path = scratch_directory / "disk.raw"
-    run_tool("mkfs.ext4", "-q", "-b", BLOCK_SIZE, image_path, "64M")
-    run_tool("nbdcopy", image_path, uri)
+    create_file_system(uri, image_path)
 
     with start_guest(scratch_directory, uri) as guest:
         guest.wait_for_rounds()
@@ -79,11 +73,4 @@ def test_guest_verifies_its_disk_through_node_failures(start_cluster, scratch_di
         cluster.kill_nodes("agent")
         cluster.start_node("agent")
         guest.wait_for_rounds()
-        checksums = guest.finish()
-
-    run_tool("nbdcopy", uri, image_path)
-    run_tool("e2fsck", "-fn", image_path)
-    assert len(checksums) == 4
-    for name, checksum in checksums.items():
-        run_tool("debugfs", "-R", f"dump /{name} {name}", image_path, cwd=scratch_directory)
-        assert hashlib.md5((scratch_directory / name).read_bytes()).hexdigest() == checksum
+        check_file_system(uri, image_path, guest.finish())

@@ -43,6 +43,7 @@ class ClusterOptions:
     slices: int | None = 128
     destage_age: str | None = None
     failure_timeout: str | None = None
+    nvme: str | None = None  # "true" or "false".
 
     def format_arguments(self) -> list[str]:
         return [f"--{name.replace('_', '-')}={value}"
@@ -69,6 +70,7 @@ class Node:
     role: str
     pid: int = 0
     nbd_uri: str = ""
+    nvme_endpoint: str = ""
     cache_path: str = ""
     data_dir: str = ""
     log_path: str = ""

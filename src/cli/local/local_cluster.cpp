@@ -138,6 +138,10 @@ LocalCluster::LocalCluster(std::filesystem::path directory)
     node.cache_path = controller.cache_path;
     node.cache_size = controller.cache_size;
     if (controller.nbd) set_nbd_endpoint(node, controller.nbd->endpoint);
+    if (controller.nvme) {
+      node.nvme_endpoint = format_endpoint_text(controller.nvme->endpoint);
+      node.ports.push_back(controller.nvme->endpoint.port);
+    }
   }
   for (const PoolConfig& pool : config_.pools) {
     LocalNode& node = nodes_.emplace_back(make_storage_node(directory_, pool, "pool"));
@@ -196,6 +200,7 @@ void LocalCluster::write_node_list() const {
     const std::optional<pid_t> pid = node.process.read_last_pid();
     Json entry = {{"name", node.name}, {"role", node.role}, {"pid", pid ? Json(*pid) : Json()}};
     if (!node.nbd_uri.empty()) entry["nbd_uri"] = node.nbd_uri;
+    if (!node.nvme_endpoint.empty()) entry["nvme_endpoint"] = node.nvme_endpoint;
     if (!node.metrics_uri.empty()) entry["metrics_uri"] = node.metrics_uri;
     if (!node.cache_path.empty()) {
       entry["cache_path"] = node.cache_path;

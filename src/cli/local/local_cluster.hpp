@@ -30,6 +30,7 @@ struct LocalNode {
   std::filesystem::path cache_path;
   uint64_t cache_size = 0;
   std::string nbd_uri;
+  std::string nvme_endpoint;
   std::string metrics_uri;
 
   [[nodiscard]] bool is_etcd() const { return role == "etcd"; }

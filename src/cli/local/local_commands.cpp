@@ -81,6 +81,7 @@ void add_settings_options(CLI::App& command, LocalSettings& settings) {
                       "Age at which a dirty block is destaged (default: 30s)");
   add_duration_option(command, "--failure-timeout", settings.failure_timeout,
                       "Silence after which a node is evicted (default: adaptive)");
+  command.add_flag("--nvme", settings.serves_nvme, "Serve NVMe/TCP on every controller");
 }
 
 void add_membership_commands(CLI::App& root, const std::shared_ptr<LocalOptions>& options) {

@@ -50,11 +50,14 @@ NbdConfig make_nbd_config(uint32_t thread_count) {
 }
 
 void append_controller(ClusterConfig& config, uint32_t number, uint32_t shard_count,
-                       uint64_t cache_size) {
+                       uint64_t cache_size, bool serves_nvme) {
   const NodeConfig node = make_node_config("controller", number, shard_count);
   config.controllers.push_back({node, cache_size,
                                 get_default_cache_path(config.cluster_id, node.name),
                                 make_nbd_config(shard_count)});
+  if (serves_nvme) {
+    config.controllers.back().nvme = NvmeConfig{.endpoint = {kLoopbackAddress, allocate_ports(1)}};
+  }
 }
 
 // Returns the lowest number that no name of `nodes` has after `role`.
@@ -74,7 +77,7 @@ void add_controllers(const LocalSettings& settings, ClusterConfig& config) {
       settings.shard_count.value_or(choose_thread_count(4 * count, max_shard_count));
   const uint64_t cache_size = settings.cache_size.value_or(choose_cache_size(count, shard_count));
   for (uint32_t number = 1; number <= count; ++number) {
-    append_controller(config, number, shard_count, cache_size);
+    append_controller(config, number, shard_count, cache_size, settings.serves_nvme);
   }
   config.slice_count = settings.slice_count.value_or(choose_slice_count(config));
 }
@@ -127,7 +130,7 @@ std::string append_local_node(ClusterConfig& config, NodeRole role) {
   if (role == NodeRole::kController) {
     const ControllerConfig& last = config.controllers.back();
     append_controller(config, find_unused_number(config.controllers, "controller"),
-                      last.shard_count, last.cache_size);
+                      last.shard_count, last.cache_size, last.nvme.has_value());
     return config.controllers.back().name;
   }
   const PoolConfig& last = config.pools.back();
@@ -141,6 +144,11 @@ void check_settings_match(const LocalSettings& settings, const ClusterConfig& co
   const auto format_count = [](uint32_t count) { return count; };
   const ControllerConfig& controller = config.controllers.front();
   const PoolConfig& pool = config.pools.front();
+  if (settings.serves_nvme && !controller.nvme) {
+    throw CommandError(EINVAL,
+                       "--nvme conflicts with the existing cluster, which serves no NVMe; omit the "
+                       "option, and set nvme_listen in its cluster file");
+  }
   check_setting("--controllers", settings.controller_count, config.controllers.size(),
                 format_count);
   check_setting("--shards", settings.shard_count, controller.shard_count, format_count);

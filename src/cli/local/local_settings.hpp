@@ -17,6 +17,7 @@ struct LocalSettings : SizeSettings {
   std::optional<uint32_t> etcd_member_count;
   std::optional<Duration> destage_age;
   std::optional<Duration> failure_timeout;
+  bool serves_nvme = false;
 };
 
 // Returns a new cluster on free loopback ports, with defaults sized to this machine and to the file

@@ -1,0 +1,113 @@
+"""The fence, the access rules and the guards of NVMe hosts, on real processes."""
+
+import pytest
+
+from harness import wait_until
+from nvme_host import HOST_NQN, Path, StatusError
+from volume_data import BLOCK_SIZE, LONG_FAILURE_TIMEOUT, open_disk, set_dirty_mark
+
+OLD_DATA, NEW_DATA = b"o" * BLOCK_SIZE, b"n" * BLOCK_SIZE
+# With Do Not Retry.
+INVALID_NAMESPACE, INVALID_HOST = 0x400b, 0x4184
+
+
+def create_nvme_host(cluster):
+    """Returns the ID of its namespace."""
+    cluster.create_volume("disk", "1M")
+    cluster.run_command("host", "create", "web", "--output", "-", "--nqn", HOST_NQN,
+                        "--nvme-address", "127.0.0.1")
+    cluster.run_command("host", "grant", "web", "disk")
+    return get_namespace_id(cluster)
+
+
+def get_namespace_id(cluster):
+    return cluster.run_query("host", "show", "web")["nvme_namespaces"]["disk"]
+
+
+def expect_status(status):
+    return pytest.raises(StatusError, match=f"^{status}$")
+
+
+def test_write_in_a_paused_controller_replaces_no_write_after_the_failover(start_cluster):
+    """The controller is not evicted, and never sees its connections close."""
+    cluster = start_cluster(nvme="true", failure_timeout=LONG_FAILURE_TIMEOUT)
+    namespace_id = create_nvme_host(cluster)
+    cluster.run_command("controller", "drain", "controller-3")
+    set_dirty_mark(cluster, "disk")
+    new_path = Path(cluster, "controller-1")
+    for _ in range(3):
+        old_path = Path(cluster, "controller-3")
+        old_path.write(namespace_id, bytes(BLOCK_SIZE))
+        with cluster.pause_node("controller-3"):
+            old_path.send_write(namespace_id, OLD_DATA)
+            new_path.write(namespace_id, OLD_DATA)
+            new_path.write(namespace_id, NEW_DATA)
+        assert not old_path.io.has_input(timeout_seconds=1)
+        assert old_path.admin.has_input(timeout_seconds=0), "the host gets a probe"
+        assert new_path.read(namespace_id, BLOCK_SIZE) == NEW_DATA
+        old_path.close()
+    assert open_disk(cluster, "disk").read(BLOCK_SIZE) == NEW_DATA
+
+
+def test_revoked_or_fenced_host_writes_through_no_path(start_cluster):
+    cluster = start_cluster(nvme="true")
+    namespace_id = create_nvme_host(cluster)
+    names = cluster.get_node_names("controller")
+    with expect_status(INVALID_HOST):
+        Path(cluster, names[0], source_address="127.0.0.2")
+    paths = [Path(cluster, name) for name in names]
+    paths[0].write(namespace_id, NEW_DATA)
+    for command in ("revoke", "grant"):
+        cluster.run_command("host", command, "web", "disk")
+        for path in paths:
+            with expect_status(INVALID_NAMESPACE):
+                path.write(namespace_id, OLD_DATA)
+
+    namespace_id = get_namespace_id(cluster)
+    assert paths[1].read(namespace_id, BLOCK_SIZE) == NEW_DATA
+    cluster.run_command("host", "fence", "web")
+    for name, path in zip(names, paths):
+        with pytest.raises(ConnectionError):
+            path.write(namespace_id, OLD_DATA)
+        with expect_status(INVALID_HOST):
+            Path(cluster, name)
+    assert open_disk(cluster, "disk").read(BLOCK_SIZE) == NEW_DATA
+
+
+def test_deletions_refuse_a_connected_host(start_cluster):
+    cluster = start_cluster(nvme="true")
+    create_nvme_host(cluster)
+    path = Path(cluster, "controller-1")
+    wait_until(lambda: cluster.run_query("host", "show", "web")["attached_volumes"] == ["disk"],
+               "the host's report")
+    for arguments in (("volume", "delete", "disk"), ("host", "delete", "web")):
+        assert "--detach" in cluster.get_error(*arguments)["message"]
+    path.close()
+    cluster.run_command("volume", "delete", "disk")
+
+
+def test_recovery_refuses_a_connected_host_and_replaces_its_namespace(start_cluster):
+    cluster = start_cluster(nvme="true", destage_age="1h")
+    namespace_id = create_nvme_host(cluster)
+    set_dirty_mark(cluster, "disk")
+    location = cluster.locate_offset("disk", 0)
+    lost_names = [location["home"], *location["mirrors"]]
+    [name] = set(cluster.get_node_names("controller")) - set(lost_names)
+    path = Path(cluster, name)
+    path.write(namespace_id, OLD_DATA)
+    cluster.destroy_nodes(*lost_names)
+    for lost_name in lost_names:
+        cluster.start_node(lost_name)
+    wait_until(lambda: cluster.get_status()["slices"]["lost"], "the loss")
+    assert "web" in cluster.get_error("recover", "disk", "--accept-data-loss")["message"]
+    cluster.run_command("recover", "disk", "--accept-data-loss", "--ignore-attached")
+    wait_until(lambda: cluster.get_status()["slices"]["lost"] == 0, "the recovery")
+    with expect_status(INVALID_NAMESPACE):
+        path.write(namespace_id, OLD_DATA)
+    path.write(get_namespace_id(cluster), NEW_DATA)
+
+
+def test_nvme_is_off_until_it_is_configured(cluster):
+    assert not any(node.nvme_endpoint for node in cluster.get_nodes())
+    error = cluster.get_error("up", "--dir", cluster.directory, "--detach", "--nvme")
+    assert "nvme_listen" in error["message"]

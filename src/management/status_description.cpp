@@ -4,8 +4,8 @@
 #include "management/etcd_status.hpp"
 #include "management/node_description.hpp"
 #include "management/redundancy_estimate.hpp"
-#include "map/pool_placement.hpp"
 #include "map/nvme_transitions.hpp"
+#include "map/pool_placement.hpp"
 #include "map/volume_access.hpp"
 
 namespace symblock {

@@ -81,7 +81,8 @@ void Target::authenticate_queue(AssociationEntry& entry, Queue& queue, const Com
   if (had_failed || !authenticator->has_failed()) return;
   report_warning(fmt::format("the NVMe host {:?} at {} has failed to authenticate", entry.host_nqn,
                              queue.get_remote_address()));
-  if (was_authenticated) entry.queues[0]->close();
+  // Its earlier commands may be running.
+  if (was_authenticated && entry.io != nullptr) entry.queues[0]->close();
 }
 
 void Target::handle_admin_command(AssociationEntry& entry, const Command& command) {
@@ -101,14 +102,24 @@ void Target::handle_admin_command(AssociationEntry& entry, const Command& comman
 void Target::enable_controllers() {
   std::erase_if(pending_enables_, [this](const auto& pending) {
     AssociationEntry& entry = associations_.at(pending.first);
+    const auto& [command, deadline] = pending.second;
+    entry.keep_alive_time = reactor_.get_time();
+    if (reactor_.get_time() > deadline) {
+      report_warning(
+          fmt::format("refusing the NVMe host {:?}: it has too many associations, or no "
+                      "session can be opened, which needs etcd",
+                      entry.host_nqn));
+      // While Linux connects, it notices a closed connection only after its timeout of 60 s.
+      entry.queues[0]->send_response(command.id, {NVME_SC_INTERNAL});
+      return true;
+    }
     if (!entry.association.has_ended()) {
       entry.io = options_.open_io(entry.association.get_view(),
                                   {.request_probe = [&entry] { send_notice(entry); },
                                    .close_association = [&entry] { entry.queues[0]->close(); }});
       if (entry.io == nullptr) return false;
     }
-    entry.keep_alive_time = reactor_.get_time();
-    execute_admin_command(entry, pending.second.command);
+    execute_admin_command(entry, command);
     return true;
   });
 }
@@ -176,6 +187,7 @@ void Target::refresh_views() {
 }
 
 void Target::check_association_timeouts(AssociationEntry& entry) {
+  if (pending_enables_.contains(entry.association.get_identity().id)) return;
   const Timestamp now = reactor_.get_time();
   Duration timeout = entry.association.get_keep_alive_timeout();
   if (timeout == Duration()) timeout = options_.default_keep_alive_timeout;
@@ -184,12 +196,7 @@ void Target::check_association_timeouts(AssociationEntry& entry) {
       has_challenges ? std::optional(entry.challenge_time.value_or(now)) : std::nullopt;
 
   const char* reason = nullptr;
-  if (const auto enable = pending_enables_.find(entry.association.get_identity().id);
-      enable != pending_enables_.end()) {
-    if (now > enable->second.deadline) {
-      reason = "it has too many associations, or no session can be opened, which needs etcd";
-    }
-  } else if (now - entry.keep_alive_time > timeout) {
+  if (now - entry.keep_alive_time > timeout) {
     reason = "its keep-alive timeout has expired";
   } else if (now - entry.challenge_time.value_or(now) > timeout) {
     reason = "a write waits for its next Asynchronous Event Request";

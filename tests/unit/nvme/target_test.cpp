@@ -139,7 +139,8 @@ TEST_F(NvmeTarget, AControllerIsEnabledOnlyWithASession) {
   EXPECT_FALSE(abandoned_queue.receive_response());
   EXPECT_EQ(open_queue().connect({.controller_id = controller_id, .queue_id = 1}).status,
             NVME_SC_CMD_SEQ_ERROR);
-  EXPECT_TRUE(world.run_until([&] { return abandoned_queue.is_closed; }, seconds(11)));
+  world.run_for(seconds(10));
+  EXPECT_EQ(abandoned_queue.receive_response().value().status, NVME_SC_INTERNAL);
 
   HostQueue& queue = open_queue();
   queue.connect({});

@@ -41,7 +41,10 @@ An independent test then created a write-through volume, wrote it and killed all
 directories erased, `reseed` needed no option, and the next new volume got the same ID and returned the lost volume's data. A start had erased the proposer of a clean cache,
 and `reseed` counted any cache file as evidence without comparing it. Now a clean cache keeps its proposer, since the pool may have writes of that version, and `reseed` compares the local caches with its map.
 
-Without any cache the loss is still undetected. Pool nodes would have to store each version before they accept its writes, which adds a sync to every takeover. That was not tried.
+After an accepted loss, the new history also reused versions, so a new write lost to an older one with a higher version in the pool.
+`reseed --accept-data-loss` now appends 4,096 empty versions and skips volume IDs. Session IDs derive from the version.
+
+Without any cache the loss itself is still undetected. Pool nodes would have to store each version before they accept its writes, which adds a sync to every takeover. That was not tried.
 Recording only the proposer of the newest write would spare the dirty data when a lost version concerned none, but a mirror that was evicted in that version would then serve its old copy.
 
 Test: `test_clean_caches_show_that_map_versions_are_lost`, `test_a_controller_refuses_a_map_that_is_older_than_its_dirty_blocks`, `test_controllers_with_only_their_caches_do_not_fork_an_empty_etcd`, and `test_a_controller_with_only_its_cache_does_not_join_another_history`.

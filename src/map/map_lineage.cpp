@@ -8,6 +8,10 @@
 namespace symblock {
 namespace {
 
+// More than a cluster can use while its nodes have not saved the map.
+constexpr MapVersion kSkippedVersionCount = 4096;
+constexpr VolumeId kSkippedVolumeCount = VolumeId{1} << 20;
+
 Proposer get_oldest_proposer(const ClusterMap& map) {
   return std::ranges::min(std::views::values(*map.proposers), {}, &Proposer::version);
 }
@@ -19,6 +23,16 @@ void record_proposer(MapEditor& editor, uint64_t incarnation) {
   if (map.settings.history_id == 0) editor.edit_settings().history_id = incarnation;
   editor.put_proposer({incarnation, map.version});
   if (map.proposers->size() > kMaxProposerCount) editor.erase_proposer(get_oldest_proposer(map).id);
+}
+
+Result<void> skip_lost_versions(MapStore& store, uint64_t incarnation) {
+  for (MapVersion count = 0; count < kSkippedVersionCount; ++count) {
+    MapEditor editor(store.get_map());
+    if (count == 0) editor.edit_settings().next_volume_id += kSkippedVolumeCount;
+    record_proposer(editor, incarnation);
+    if (auto applied = store.apply_update(editor.encode_delta()); !applied) return applied;
+  }
+  return {};
 }
 
 Proposer get_newest_proposer(const ClusterMap& map) {

@@ -5,6 +5,7 @@
 #pragma once
 
 #include "map/map_editor.hpp"
+#include "map/map_store.hpp"
 
 namespace symblock {
 
@@ -12,6 +13,10 @@ inline constexpr size_t kMaxProposerCount = 1024;
 
 // Names the process with `incarnation` as the proposer of the edited version.
 void record_proposer(MapEditor& editor, uint64_t incarnation);
+
+// Appends versions that change nothing, and skips volume IDs. Successors of the store's map that
+// are lost may have left writes in the pool, whose versions, sessions and volumes must not recur.
+Result<void> skip_lost_versions(MapStore& store, uint64_t incarnation);
 
 // Returns zeros if the map lists none.
 Proposer get_newest_proposer(const ClusterMap& map);

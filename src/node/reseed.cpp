@@ -9,6 +9,7 @@
 #include <map>
 #include <set>
 
+#include "base/identifier.hpp"
 #include "base/serialization.hpp"
 #include "etcd/etcd_map_client.hpp"
 #include "etcd/quorum_check.hpp"
@@ -288,7 +289,6 @@ ReseedReport reseed_map_database(const ClusterConfig& config, const ReseedOption
   std::vector<std::string> unreachable_nodes = require_success(collect_maps(config, store));
   const MapPointer map = store.get_map();
   if (map == nullptr) throw CommandError(ENOENT, "no controller or pool node provided a map");
-  const ByteVector snapshot = store.encode_update(0);
 
   EtcdCluster cluster(config);
   cluster.request_timeout = kEtcdTimeout;
@@ -299,6 +299,7 @@ ReseedReport reseed_map_database(const ClusterConfig& config, const ReseedOption
   ReseedReport report{.previous_version = history.head.version,
                       .version = history.head.version,
                       .unreachable_nodes = std::move(unreachable_nodes)};
+  const ByteVector snapshot = store.encode_update(0);
   if (extends_history(history, store)) return report;
   std::ranges::move(list_members_outside_quorum(config),
                     std::back_inserter(report.unreachable_nodes));
@@ -308,11 +309,19 @@ ReseedReport reseed_map_database(const ClusterConfig& config, const ReseedOption
                      "or pass --ignore-unreachable",
                      fmt::join(report.unreachable_nodes, ", "), map->version);
   }
-  if (!options.accept_data_loss) require_cache_evidence(config, *map);
-  report.version = map->version;
+  // `store` may have adopted a part of etcd's history.
+  MapStore seed;
+  require_success(seed.apply_update(snapshot));
+  if (!options.accept_data_loss) {
+    require_cache_evidence(config, *map);
+  } else if (!map->proposers->empty()) {  // Only a starting node converts an earlier release's map.
+    require_success(skip_lost_versions(seed, generate_identifier()));
+  }
+  report.version = seed.get_version();
   report.has_changed = true;
   require_success(repair_node_records(client, history.head, *map, {}, /*is_rolled_back=*/true));
-  require_success(client.reseed_history(history.head, map->get_head(), snapshot));
+  require_success(
+      client.reseed_history(history.head, seed.get_map()->get_head(), seed.encode_update(0)));
   return report;
 }
 

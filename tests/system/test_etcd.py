@@ -332,8 +332,6 @@ def test_clean_caches_show_that_map_versions_are_lost(cluster):
     assert cluster.get_volume_names() == []
 
 
-@pytest.mark.xfail(reason="the new volume gets the ID of the lost one", strict=True,
-                   raises=AssertionError)
 def test_a_new_volume_is_empty_after_an_accepted_loss_of_map_versions(cluster):
     with lose_map_versions(cluster):
         create_filled_volume(cluster, "first", MIB, policy="write-through")
@@ -343,6 +341,22 @@ def test_a_new_volume_is_empty_after_an_accepted_loss_of_map_versions(cluster):
     cluster.start()
     cluster.create_volume("second", MIB)
     assert_contents(cluster, "second", bytes(MIB))
+
+
+def test_a_write_replaces_one_of_a_lost_map_version(cluster):
+    create_filled_volume(cluster, "disk", MIB, policy="write-through")
+    with lose_map_versions(cluster):
+        for command in ["pause", "resume"] * 20:
+            cluster.run_command("balancer", command)
+        overwrite_volume(cluster, "disk")
+    cluster.destroy_nodes(*cluster.get_node_names("controller"))
+    cluster.run_command("etcd", "reseed", "--dir", cluster.directory, "--ignore-unreachable",
+                        "--accept-data-loss")
+    cluster.start()
+    data = overwrite_volume(cluster, "disk")
+    cluster.destroy_nodes(*cluster.get_node_names("controller"))
+    cluster.start()
+    assert_contents(cluster, "disk", data)
 
 
 @pytest.mark.xfail(reason="a cache records every map version that it was used with", strict=True,

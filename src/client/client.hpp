@@ -27,8 +27,8 @@ struct ClientOptions {
   uint64_t request_id_window = kMaxRequestIdWindow;
   // A query, or a trim that is not atomic, of this length first lists the extents with data.
   uint64_t min_listed_length = kMaxRequestSize + 1;
-  // The session asks to become the sole writer of a volume with this many flushes per second.
-  uint32_t min_sole_writer_flush_rate = 8;
+  // The session asks to become the sole writer of a volume after this many flushes of it.
+  uint32_t sole_writer_flush_count = 8;
   // Of the configured controllers. A stalled client asks them for the map too, since its own map
   // may list none that is still running.
   std::vector<Endpoint> control_endpoints;

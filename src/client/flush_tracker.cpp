@@ -12,7 +12,7 @@ void FlushTracker::add_extents(VolumeState& volume, uint64_t offset, uint32_t le
   for (uint64_t index = offset / kExtentSize; index * kExtentSize < offset + length; ++index) {
     std::erase_if(volume.extents,
                   [&](const WrittenExtent& extent) { return extent.index == index; });
-    if (volume.is_flushed_often && volume.extents.size() < kMaxFlushedExtentCount) {
+    if (volume.extents.size() < kMaxFlushedExtentCount) {
       volume.extents.push_back({index, write_number_});
     } else if (is_rule_enabled("client.flush_unlisted_extents")) {
       volume.extents.clear();
@@ -22,22 +22,13 @@ void FlushTracker::add_extents(VolumeState& volume, uint64_t offset, uint32_t le
   }
 }
 
-void FlushTracker::update_flush_rate(VolumeState& volume, Timestamp time) const {
-  if (time - volume.count_start_time >= std::chrono::seconds(1)) {
-    volume.is_flushed_often = volume.flush_count >= min_flush_rate_;
-    volume.flush_count = 0;
-    volume.count_start_time = time;
-  }
-  volume.is_flushed_often |= ++volume.flush_count >= min_flush_rate_;
-}
-
-FlushScope FlushTracker::start_flush(VolumeId volume_id, Timestamp time, bool is_full) {
+FlushScope FlushTracker::start_flush(VolumeId volume_id, bool is_full) {
   const auto [entry, is_new] = volumes_.try_emplace(volume_id);
   VolumeState& volume = entry.value();
   if (is_new) volume.unlisted_write_number = write_number_;
-  update_flush_rate(volume, time);
   FlushScope scope{volume_id, write_number_};
-  if (is_full || volume.unlisted_write_number || !volume.is_flushed_often) return scope;
+  if (++volume.flush_count <= full_flush_count_ || is_full || volume.unlisted_write_number)
+    return scope;
   append_value(scope.payload, FlushListingHeader{volume.last_flush.second});
   for (const WrittenExtent& extent : volume.extents) append_value(scope.payload, extent.index);
   if (!volume.extents.empty()) scope.last_block = volume.extents.back().index * kBlocksPerExtent;

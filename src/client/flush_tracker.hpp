@@ -1,5 +1,5 @@
 // Lists the extents that a session has written since its last flush, for the volumes that it
-// flushes often.
+// flushes.
 #pragma once
 
 #include <tsl/robin_map.h>
@@ -24,8 +24,8 @@ struct FlushScope {
 
 class FlushTracker {
  public:
-  // A volume is tracked while it has `min_flush_rate` flushes per second.
-  explicit FlushTracker(uint32_t min_flush_rate) : min_flush_rate_(min_flush_rate) {}
+  // The first `full_flush_count` flushes of each volume list no extents.
+  explicit FlushTracker(uint32_t full_flush_count) : full_flush_count_(full_flush_count) {}
 
   // Call it when a write or a trim ends, with any result.
   void record_write(VolumeId volume_id, uint64_t offset, uint32_t length) {
@@ -33,7 +33,7 @@ class FlushTracker {
       add_extents(entry.value(), offset, length);
     }
   }
-  FlushScope start_flush(VolumeId volume_id, Timestamp time, bool is_full);
+  FlushScope start_flush(VolumeId volume_id, bool is_full);
   // Call it for a flush that has succeeded, and whose last attempt had `map_version`.
   void finish_flush(const FlushScope& scope, MapVersion map_version);
 
@@ -48,15 +48,12 @@ class FlushTracker {
     std::optional<uint64_t> unlisted_write_number;
     // The highest write_number of the flushes that have succeeded, and that flush's map version.
     std::pair<uint64_t, MapVersion> last_flush;
-    bool is_flushed_often = false;
-    uint32_t flush_count = 0;  // Since count_start_time.
-    Timestamp count_start_time{};
+    uint64_t flush_count = 0;
   };
 
   void add_extents(VolumeState& volume, uint64_t offset, uint32_t length);
-  void update_flush_rate(VolumeState& volume, Timestamp time) const;
 
-  const uint32_t min_flush_rate_;
+  const uint32_t full_flush_count_;
   uint64_t write_number_ = 0;
   tsl::robin_map<VolumeId, VolumeState, IntegerHash> volumes_;  // Those that have had a flush.
 };

@@ -7,6 +7,7 @@
 #include "base/test_hooks.hpp"
 #include "block/routing.hpp"
 #include "client/flush_tracker.hpp"
+#include "map/sole_writers.hpp"
 #include "wire/reservation.hpp"
 
 namespace symblock {
@@ -81,11 +82,13 @@ void Router::route_operation(ClientOperation& operation) {
 }
 
 // Any shard can coordinate a flush. The flushes of one tick go to the same one, where they share
-// messages, and over time each shard gets its share of the key space. One that lists its extents
-// saves a hop at the home of the last.
+// messages, and over time each shard gets its share of the key space. A sole writer saves a hop at
+// the home of its last write.
 Router::Link* Router::choose_coordinator(ClientOperation& flush) {
   const FlushScope* scope = flush.flush_scope;
-  const RoutingKey key = scope != nullptr && !scope->payload.empty()
+  const Volume* volume =
+      scope != nullptr && !scope->payload.empty() ? map_->find_volume(scope->volume_id) : nullptr;
+  const RoutingKey key = volume != nullptr && is_sole_writer(*volume, session_id_)
                              ? get_routing_key(scope->volume_id, scope->last_block)
                              : IntegerHash{}(IntegerHash{}(session_id_) + tick_);
   const auto& home = map_->get_slice(key).home;

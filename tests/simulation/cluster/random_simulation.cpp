@@ -82,7 +82,7 @@ ClusterOptions draw_cluster_options(uint64_t seed) {
   if (seed % 4 < 2) options.client.min_listed_length = 1;
   // Sole writers are then set and revoked all the time.
   if (seed % 7 < 4) {
-    options.client.min_sole_writer_flush_rate = 1;
+    options.client.sole_writer_flush_count = 1;
     options.controller.min_sole_writer_duration = 0s;
   }
   options.marks_final_state = seed % 13 != 0;

@@ -20,7 +20,7 @@ using enum RequestType;
 
 ClusterOptions make_sole_writer_options(ClusterOptions options = make_scenario_options()) {
   options.controller_count = 6;
-  options.client.min_sole_writer_flush_rate = 1;
+  options.client.sole_writer_flush_count = 1;
   return options;
 }
 

@@ -11,13 +11,11 @@ class FlushTrackerTest : public testing::Test {
  protected:
   static constexpr VolumeId kVolumeId = 7;
 
-  FlushScope start_flush(Duration interval = std::chrono::milliseconds(1)) {
-    return tracker.start_flush(kVolumeId, time += interval, /*is_full=*/false);
-  }
+  FlushScope start_flush() { return tracker.start_flush(kVolumeId, /*is_full=*/false); }
   void write_extent(uint64_t index) {
     tracker.record_write(kVolumeId, index * kExtentSize, kBlockSize);
   }
-  void reach_min_rate() {
+  void finish_first_flushes() {
     for (int count = 0; count < 4; ++count) tracker.finish_flush(start_flush(), 1);
   }
   static std::vector<uint64_t> list_extents(const FlushScope& scope) {
@@ -29,20 +27,20 @@ class FlushTrackerTest : public testing::Test {
   }
 
   FlushTracker tracker{4};
-  Timestamp time = std::chrono::hours(1);
 };
 
-TEST_F(FlushTrackerTest, RareFlushesAreFull) {
-  for (int count = 0; count < 16; ++count) {
+TEST_F(FlushTrackerTest, FirstFlushesAreFull) {
+  for (int count = 0; count < 4; ++count) {
     write_extent(3);
-    const FlushScope scope = start_flush(std::chrono::milliseconds(500));
+    const FlushScope scope = start_flush();
     EXPECT_TRUE(scope.payload.empty());
     tracker.finish_flush(scope, 1);
   }
+  EXPECT_FALSE(start_flush().payload.empty());
 }
 
 TEST_F(FlushTrackerTest, ExtentsStayListedUntilAFlushSucceeds) {
-  reach_min_rate();
+  finish_first_flushes();
   write_extent(5);
   tracker.record_write(kVolumeId, 2 * kExtentSize - kSectorSize, 2 * kSectorSize);
   write_extent(5);
@@ -54,7 +52,7 @@ TEST_F(FlushTrackerTest, ExtentsStayListedUntilAFlushSucceeds) {
 }
 
 TEST_F(FlushTrackerTest, FlushesAreFullUntilOneCoversTheUnlistedExtents) {
-  reach_min_rate();
+  finish_first_flushes();
   const FlushScope earlier_scope = start_flush();
   for (uint64_t index = 0; index <= kMaxFlushedExtentCount; ++index) write_extent(index);
   tracker.finish_flush(earlier_scope, 1);
@@ -66,7 +64,7 @@ TEST_F(FlushTrackerTest, FlushesAreFullUntilOneCoversTheUnlistedExtents) {
 }
 
 TEST_F(FlushTrackerTest, BaseVersionIsThatOfTheFlushThatCoveredTheLastWrite) {
-  reach_min_rate();
+  finish_first_flushes();
   const FlushScope earlier_scope = start_flush();
   write_extent(1);
   tracker.finish_flush(start_flush(), 2);

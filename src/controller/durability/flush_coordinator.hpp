@@ -45,6 +45,7 @@ class FlushCoordinator {
   void handle_request(const ReplyTarget& reply, const IoRequest& header, ByteSpan payload,
                       MapVersion map_version);
   void start_flush(const FlushRequest& request);
+  void handle_reply(const ShardFlushReply& reply);
   // Runs before anything else can start or advance a flush at the new version.
   void adopt_map();
   // Continues the flushes that wait for a new map version.
@@ -69,7 +70,6 @@ class FlushCoordinator {
   void release_excluded_writes();
   // Asks the shards of the flush's plan.
   void send_requests(uint64_t tag, PendingFlush& flush);
-  void handle_reply(const ShardFlushReply& reply);
   // Call it once no reply is awaited.
   void advance_flush(uint64_t tag);
   void erase_flush(uint64_t tag);

@@ -10,6 +10,11 @@ namespace symblock {
 
 void FlushSender::add_request(ShardId shard, const ShardFlushRequest& request) {
   record_probe("controller.flush_step");
+  // An evicted process is not the shard that the map names.
+  if (shard == context_.get_shard_id() && context_.get_map().find_node(shard.node)->incarnation ==
+                                              context_.messenger.get_identity().incarnation) {
+    return context_.flusher.handle_own_request(request);
+  }
   unsent_requests_[shard].push_back(request);
 }
 

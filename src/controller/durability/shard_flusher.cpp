@@ -12,31 +12,44 @@ namespace symblock {
 
 bool ShardFlusher::handle_requests(const Channel& channel, ByteSpan body) {
   return handle_flush_entries<ShardFlushRequest>(body, [&](const ShardFlushRequest& request) {
-    const FlushRequester requester{
-        channel.get_id(), request.tag,
-        request.candidate_id != 0 &&
-            context_.sole_writers.has_other_writer(request.volume_id, request.candidate_id)};
-    switch (request.action) {
-      case FlushAction::kConfirm:
-        add_reply(requester, IoStatus::kOk);
-        return true;
-      case FlushAction::kDestage:
-        add_requester(request.volume_id, requester);
-        return true;
-      case FlushAction::kBarrier: {
-        const auto* volume = context_.router.find_volume(request.volume_id);
-        barriers_.push_back(
-            {requester, request.volume_id, volume != nullptr ? volume->recovery_version : 0});
-        should_check_barriers_ = true;
-        return true;
-      }
-    }
-    return false;
+    return handle_request({FlushRequester::Kind::kPeer, channel.get_id()}, request);
   });
 }
 
+void ShardFlusher::handle_own_request(const ShardFlushRequest& request) {
+  handle_request({FlushRequester::Kind::kOwnCoordinator}, request);
+}
+
+bool ShardFlusher::is_connected(const FlushRequester& requester) const {
+  return requester.kind != FlushRequester::Kind::kPeer ||
+         context_.messenger.find_channel(requester.channel_id) != nullptr;
+}
+
+bool ShardFlusher::handle_request(FlushRequester requester, const ShardFlushRequest& request) {
+  requester.tag = request.tag;
+  requester.has_other_writer =
+      request.candidate_id != 0 &&
+      context_.sole_writers.has_other_writer(request.volume_id, request.candidate_id);
+  switch (request.action) {
+    case FlushAction::kConfirm:
+      add_reply(requester, IoStatus::kOk);
+      return true;
+    case FlushAction::kDestage:
+      add_requester(request.volume_id, requester);
+      return true;
+    case FlushAction::kBarrier: {
+      const auto* volume = context_.router.find_volume(request.volume_id);
+      barriers_.push_back(
+          {requester, request.volume_id, volume != nullptr ? volume->recovery_version : 0});
+      should_check_barriers_ = true;
+      return true;
+    }
+  }
+  return false;
+}
+
 void ShardFlusher::start_local_flush(VolumeId volume_id) {
-  add_requester(volume_id, {});
+  add_requester(volume_id, {FlushRequester::Kind::kSnapshotReporter});
   context_.request_batch();
 }
 
@@ -67,7 +80,7 @@ void ShardFlusher::answer_barriers() {
   std::erase_if(barriers_, [&](const Barrier& barrier) {
     const auto entry = oldest_lock_versions.find(barrier.volume_id);
     if (entry != oldest_lock_versions.end() && entry->second < barrier.version) {
-      return context_.messenger.find_channel(barrier.requester.channel_id) == nullptr;
+      return !is_connected(barrier.requester);
     }
     add_reply(barrier.requester, IoStatus::kOk);
     return true;
@@ -105,8 +118,7 @@ void ShardFlusher::finish_part(FlushRound& round, IoStatus status) {
   for (const FlushRequester& requester : std::exchange(round.requesters, {})) {
     if (status != IoStatus::kRetry || !is_rule_enabled("flush_follows_restarted_home")) {
       add_reply(requester, status == IoStatus::kRetry ? IoStatus::kOk : status);
-    } else if (requester.channel_id == 0 ||
-               context_.messenger.find_channel(requester.channel_id) != nullptr) {
+    } else if (is_connected(requester)) {
       next->second.push_back(requester);
     }
   }
@@ -119,9 +131,15 @@ void ShardFlusher::finish_part(FlushRound& round, IoStatus status) {
 }
 
 void ShardFlusher::add_reply(const FlushRequester& requester, IoStatus status) {
-  if (requester.channel_id == 0) return context_.snapshot_reporter.handle_flush_end(status);
-  unsent_replies_[requester.channel_id].push_back(
-      {requester.tag, status, requester.has_other_writer ? 1U : 0U});
+  const ShardFlushReply reply{requester.tag, status, requester.has_other_writer ? 1U : 0U};
+  switch (requester.kind) {
+    case FlushRequester::Kind::kPeer:
+      return unsent_replies_[requester.channel_id].push_back(reply);
+    case FlushRequester::Kind::kOwnCoordinator:
+      return own_replies_.push_back(reply);
+    case FlushRequester::Kind::kSnapshotReporter:
+      return context_.snapshot_reporter.handle_flush_end(status);
+  }
 }
 
 void ShardFlusher::send_replies() {
@@ -131,6 +149,10 @@ void ShardFlusher::send_replies() {
     }
   }
   unsent_replies_.clear();
+  for (const ShardFlushReply& reply : std::exchange(own_replies_, {})) {
+    context_.flush_coordinator.handle_reply(reply);
+  }
+  if (!ready_volumes_.empty() || !own_replies_.empty()) context_.request_batch();
 }
 
 }  // namespace symblock

@@ -17,7 +17,10 @@ namespace symblock {
 struct ShardContext;
 
 struct FlushRequester {
-  ChannelId channel_id = 0;  // 0 for this shard's SnapshotReporter.
+  enum class Kind : uint8_t { kPeer, kOwnCoordinator, kSnapshotReporter };
+
+  Kind kind{};
+  ChannelId channel_id = 0;  // Of a peer.
   uint64_t tag = 0;
   bool has_other_writer = false;  // For the reply.
 };
@@ -38,6 +41,8 @@ class ShardFlusher {
   explicit ShardFlusher(ShardContext& context) : context_(context) {}
 
   bool handle_requests(const Channel& channel, ByteSpan body);
+  // From this shard's coordinator, which gets the reply in send_replies.
+  void handle_own_request(const ShardFlushRequest& request);
   void start_local_flush(VolumeId volume_id);
   void handle_tick() { should_check_barriers_ = true; }
   // Both run at the end of each batch: before the homes, and after them.
@@ -63,6 +68,8 @@ class ShardFlusher {
     MapVersion version = 0;
   };
 
+  bool handle_request(FlushRequester requester, const ShardFlushRequest& request);
+  [[nodiscard]] bool is_connected(const FlushRequester& requester) const;
   void add_requester(VolumeId volume_id, const FlushRequester& requester);
   void start_round(const RoundPointer& round);
   void answer_barriers();
@@ -76,6 +83,7 @@ class ShardFlusher {
   std::vector<Barrier> barriers_;
   bool should_check_barriers_ = false;
   std::map<ChannelId, std::vector<ShardFlushReply>> unsent_replies_;
+  std::vector<ShardFlushReply> own_replies_;
 };
 
 }  // namespace symblock

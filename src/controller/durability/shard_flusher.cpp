@@ -35,6 +35,7 @@ bool ShardFlusher::handle_request(FlushRequester requester, const ShardFlushRequ
       add_reply(requester, IoStatus::kOk);
       return true;
     case FlushAction::kDestage:
+      predictor_.record_flush(request.volume_id, context_.reactor.get_time());
       add_requester(request.volume_id, requester);
       return true;
     case FlushAction::kBarrier: {
@@ -51,6 +52,17 @@ bool ShardFlusher::handle_request(FlushRequester requester, const ShardFlushRequ
 void ShardFlusher::start_local_flush(VolumeId volume_id) {
   add_requester(volume_id, {FlushRequester::Kind::kSnapshotReporter});
   context_.request_batch();
+}
+
+void ShardFlusher::start_predicted_flush(VolumeId volume_id) {
+  if (next_requesters_.contains(volume_id) || !is_rule_enabled("predict_flushes")) return;
+  record_probe("controller.flush_predicted");
+  add_requester(volume_id, {FlushRequester::Kind::kPrediction});
+}
+
+void ShardFlusher::handle_tick() {
+  should_check_barriers_ = true;
+  predictor_.erase_idle_volumes(context_.reactor.get_time());
 }
 
 void ShardFlusher::add_requester(VolumeId volume_id, const FlushRequester& requester) {
@@ -139,6 +151,8 @@ void ShardFlusher::add_reply(const FlushRequester& requester, IoStatus status) {
       return own_replies_.push_back(reply);
     case FlushRequester::Kind::kSnapshotReporter:
       return context_.snapshot_reporter.handle_flush_end(status);
+    case FlushRequester::Kind::kPrediction:
+      return;
   }
 }
 

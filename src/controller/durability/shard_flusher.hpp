@@ -10,6 +10,7 @@
 
 #include "block/routing.hpp"
 #include "controller/durability/flush_messages.hpp"
+#include "controller/durability/flush_predictor.hpp"
 #include "wire/messenger.hpp"
 
 namespace symblock {
@@ -17,7 +18,7 @@ namespace symblock {
 struct ShardContext;
 
 struct FlushRequester {
-  enum class Kind : uint8_t { kPeer, kOwnCoordinator, kSnapshotReporter };
+  enum class Kind : uint8_t { kPeer, kOwnCoordinator, kSnapshotReporter, kPrediction };
 
   Kind kind{};
   ChannelId channel_id = 0;  // Of a peer.
@@ -44,7 +45,12 @@ class ShardFlusher {
   // From this shard's coordinator, which gets the reply in send_replies.
   void handle_own_request(const ShardFlushRequest& request);
   void start_local_flush(VolumeId volume_id);
-  void handle_tick() { should_check_barriers_ = true; }
+  // A home has committed a write to the caches.
+  void record_write(VolumeId volume_id) {
+    if (predictor_.record_write(volume_id)) [[unlikely]]
+      start_predicted_flush(volume_id);
+  }
+  void handle_tick();
   // Both run at the end of each batch: before the homes, and after them.
   void start_rounds();
   void send_replies();
@@ -70,12 +76,14 @@ class ShardFlusher {
 
   bool handle_request(FlushRequester requester, const ShardFlushRequest& request);
   [[nodiscard]] bool is_connected(const FlushRequester& requester) const;
+  void start_predicted_flush(VolumeId volume_id);
   void add_requester(VolumeId volume_id, const FlushRequester& requester);
   void start_round(const RoundPointer& round);
   void answer_barriers();
   void add_reply(const FlushRequester& requester, IoStatus status);
 
   ShardContext& context_;
+  FlushPredictor predictor_;
   // The requests of the next round, for each volume that is ready or has a round in progress.
   std::map<VolumeId, std::vector<FlushRequester>> next_requesters_;
   std::vector<VolumeId> ready_volumes_;

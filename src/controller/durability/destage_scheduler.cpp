@@ -16,6 +16,8 @@ constexpr size_t kFlushBatchSize = 64;
 constexpr size_t kMinBatchSize = 16;
 // Longer iterations of the event loop hide larger batches, which save the pool syncs.
 constexpr size_t kBatchBlocksPerRequest = 3;
+// With this many requests per tick, flushes also send only one small batch per iteration.
+constexpr size_t kMinBusyRequestCount = 16;
 // Under pressure, an iteration sends one block per request, and at least this many.
 constexpr size_t kMinPressureBlockCount = 32;
 constexpr double kPressureHysteresis = 0.02;
@@ -46,7 +48,13 @@ void DestageScheduler::enqueue_home(SliceHome& home) {
 
 void DestageScheduler::enqueue_flush(SliceHome& home, const PassPointer& pass) {
   pass->is_queued = true;
-  flush_queue_.emplace_back(&home, pass);
+  QueuedPass& entry = queued_passes_.acquire();
+  entry.home = &home;
+  entry.pass = pass;
+  entry.queue_id =
+      pass == home.get_destager().get_pass() ? home.get_first_key() : pass->blocks.back().volume_id;
+  entry.block_count = std::min(pass->blocks.size(), kMinBatchSize);
+  flush_queue_.push(entry);
 }
 
 void DestageScheduler::handle_batch_end(WorkClass work_class, size_t block_count) {
@@ -66,6 +74,7 @@ void DestageScheduler::handle_tick() {
   const size_t request_count = operation_count - std::exchange(operation_count_, operation_count);
   background_batch_size_ = std::max(
       kMinBatchSize, kBatchBlocksPerRequest * request_count / (std::exchange(run_count_, 0) + 1));
+  is_busy_ = request_count >= kMinBusyRequestCount && is_rule_enabled("pace_flushes");
   check_pressure();
   start_age_passes();
   if (is_rule_enabled("drop_deleted_blocks")) drop_deleted_blocks();
@@ -119,16 +128,19 @@ void DestageScheduler::add_deadline(const CachedSlice& slice) {
 }
 
 void DestageScheduler::send_flush_batches() {
+  size_t budget = is_busy_ ? background_batch_size_ : SIZE_MAX;
   while (!flush_queue_.empty() && context_.scheduler.can_send_destage(DestagePriority::kFlush)) {
-    const HomePointer home = std::move(flush_queue_.front().first);
-    const PassPointer pass = flush_queue_.front().second.lock();
-    flush_queue_.pop_front();
+    if (budget == 0) return context_.request_batch();
+    QueuedPass& entry = flush_queue_.pop();
+    const HomePointer home = std::move(entry.home);
+    const PassPointer pass = std::exchange(entry.pass, {}).lock();
+    queued_passes_.release(entry);
     if (!pass || home->is_closed()) continue;
     pass->is_queued = false;
-    if (home->get_destager().send_batch(pass, WorkClass::kFlush, kFlushBatchSize) == 0 &&
-        pass->handle_progress) {
-      pass->handle_progress();
-    }
+    const size_t block_count =
+        home->get_destager().send_batch(pass, WorkClass::kFlush, std::min(budget, kFlushBatchSize));
+    budget -= std::min(budget, block_count);
+    if (block_count == 0 && pass->handle_progress) pass->handle_progress();
     if (home->get_destager().can_queue_pass(*pass)) enqueue_flush(*home, pass);
   }
 }

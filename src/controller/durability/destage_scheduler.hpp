@@ -8,14 +8,28 @@
 #include <utility>
 #include <vector>
 
+#include "base/object_pool.hpp"
 #include "base/types.hpp"
 #include "controller/replication/peer_link.hpp"
+#include "controller/request/fair_queue.hpp"
 #include "controller/request/scheduler.hpp"
 
 namespace symblock {
 
 class CachedSlice;
 struct DestagePass;
+
+// A flush's pass, or an overdue one, that has a batch to send.
+struct QueuedPass {
+  ListHook queue_hook;
+  HomePointer home;
+  std::weak_ptr<DestagePass> pass;
+  uint64_t queue_id = 0;  // The flushed volume, or the key of the overdue slice.
+  uint32_t block_count = 0;
+};
+
+inline uint64_t get_queue_volume(const QueuedPass& entry) { return entry.queue_id; }
+inline uint32_t get_queue_cost(const QueuedPass& entry) { return entry.block_count; }
 
 class DestageScheduler {
  public:
@@ -28,7 +42,8 @@ class DestageScheduler {
 
   // The pass of `home` has a batch to send. It goes first if requests wait for it.
   void enqueue_home(SliceHome& home);
-  // Flushes and overdue passes go before all other destage, and take turns.
+  // Flushes and overdue passes go before all other destage, and each flushed volume gets
+  // as many blocks as any other.
   void enqueue_flush(SliceHome& home, const std::shared_ptr<DestagePass>& pass);
   // Has the home of `slice` check its destage deadline at that time.
   void add_deadline(const CachedSlice& slice);
@@ -53,7 +68,8 @@ class DestageScheduler {
   ShardContext& context_;
   std::pair<VolumeId, RoutingKey> drop_position_;  // The last visited entry of dirty_volumes.
   std::deque<HomePointer> queue_;
-  std::deque<std::pair<HomePointer, std::weak_ptr<DestagePass>>> flush_queue_;
+  ObjectPool<QueuedPass> queued_passes_;
+  FairQueue<QueuedPass> flush_queue_;
   std::vector<Candidate> candidates_;       // Only to reuse its memory.
   std::deque<HomePointer> pressure_homes_;  // Chosen for a pass under pressure, in order.
   double pressure_credit_ = 0;              // The blocks that those passes may take now.
@@ -61,6 +77,7 @@ class DestageScheduler {
   size_t run_count_ = 0;          // Since the last tick.
   uint64_t operation_count_ = 0;  // At the last tick.
   std::set<std::pair<Timestamp, RoutingKey>> deadlines_;
+  bool is_busy_ = false;  // With host requests, before the last tick.
   bool is_under_pressure_ = false;
   bool should_check_pressure_ = false;
   bool should_check_dirty_limit_ = false;

@@ -34,6 +34,12 @@ constexpr int kRepairPauseDivisor = 10;
 constexpr size_t kDropWorkPerTick = 1024;
 constexpr size_t kDropWorkPerIndexEntry = 32;
 
+// A message costs as much as several blocks, so even a slice with few dirty blocks sends a batch.
+size_t get_partial_pass_size(const SliceHome& home) {
+  return std::clamp<size_t>(home.cache.get_dirty_count() / kBlockDivisor, kMinBatchSize,
+                            kBlocksPerExtent);
+}
+
 }  // namespace
 
 DestageScheduler::DestageScheduler(ShardContext& context)
@@ -209,8 +215,7 @@ void DestageScheduler::send_batches() {
 void DestageScheduler::start_dirty_limit_passes() {
   for (SliceHome* home : context_.slices.get_homes()) {
     if (!home->get_destager().can_start_pass() || !home->space.needs_destage()) continue;
-    home->get_destager().start_data_blocks_pass(std::clamp<size_t>(
-        home->cache.get_dirty_count() / kBlockDivisor, kMinBatchSize, kBlocksPerExtent));
+    home->get_destager().start_data_blocks_pass(get_partial_pass_size(*home));
   }
 }
 
@@ -233,8 +238,7 @@ bool DestageScheduler::start_pressure_passes() {
   for (; !pressure_homes_.empty() && has_credit(); pressure_homes_.pop_front()) {
     SliceHome& home = *pressure_homes_.front();
     if (home.is_closed() || !home.get_destager().can_start_pass()) continue;
-    const size_t block_count =
-        std::min<size_t>(home.cache.get_dirty_count() / kBlockDivisor + 1, kBlocksPerExtent);
+    const size_t block_count = std::min(home.cache.get_dirty_count(), get_partial_pass_size(home));
     home.get_destager().start_oldest_blocks_pass(block_count);
     pressure_credit_ -= static_cast<double>(block_count);
   }

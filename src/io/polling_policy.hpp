@@ -48,7 +48,7 @@ class PollingPolicy {
   static constexpr int kMissPenalty = 4;
   static constexpr int kResetFactor = 10;
   static constexpr int kSuspensionFactor = 50;
-  static constexpr Duration kExpectedInputTime = std::chrono::milliseconds(1);
+  static constexpr Duration kExpectedInputTime = std::chrono::milliseconds(20);
   static constexpr Duration kAllowance = std::chrono::milliseconds(50);
   static constexpr Duration kMaxSuspension = std::chrono::milliseconds(250);
 

@@ -32,6 +32,7 @@ bool ShardFlusher::handle_request(FlushRequester requester, const ShardFlushRequ
       context_.sole_writers.has_other_writer(request.volume_id, request.candidate_id);
   switch (request.action) {
     case FlushAction::kConfirm:
+      context_.reactor.expect_input();  // The next commit probably needs this mirror too.
       add_reply(requester, IoStatus::kOk);
       return true;
     case FlushAction::kDestage:

@@ -213,6 +213,8 @@ bool MirrorServer::handle_record(Channel& channel, const Message& message) {
   cache.append(*record);
   if (cache.get_shared_version() != 0) cache.raise_shared_version(record->header.version);
   ++context_.metrics.mirrored_record_count;
+  if ((record->header.flags & (kRecordNeedsPool | kRecordNeedsMark)) != 0)
+    context_.reactor.expect_input();
   context_.scheduler.record_work(record->header.block_count);
   return true;
 }

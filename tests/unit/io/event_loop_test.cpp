@@ -113,8 +113,8 @@ TEST_F(PollingPolicyTest, DoesNotPollForBurstsOfHeartbeats) {
 TEST_F(PollingPolicyTest, PollsForExpectedInputUnlessTheCoreIsContended) {
   record_events(1, 50ms);
   policy.expect_input(time);
-  EXPECT_EQ(policy.get_poll_deadline(time), time + 1ms);
-  record_events(1, 2ms);
+  EXPECT_EQ(policy.get_poll_deadline(time), time + 20ms);
+  record_events(1, 21ms);
   EXPECT_FALSE(is_polling());
   policy.record_contention(time, 5ms);
   policy.expect_input(time);

@@ -39,10 +39,11 @@ class Client::Implementation final : private RouterHandler, private CompletionHa
  public:
   Implementation(Reactor& reactor, MapStore& store, Identity identity, SessionId session_id,
                  const ClientOptions& options)
-      : store_(store),
+      : reactor_(reactor),
+        store_(store),
         min_listed_length_(options.min_listed_length),
         is_library_(is_library_session(*store.get_map(), session_id)),
-        flush_tracker_(options.sole_writer_flush_count),
+        flush_tracker_(options.sole_writer_flush_count, options.sole_writer_request_interval),
         request_ids_(options.request_id_window, get_shared_window_size(options)),
         router_(reactor, store, std::move(identity), session_id, options, request_ids_, *this) {}
 
@@ -168,8 +169,8 @@ class Client::Implementation final : private RouterHandler, private CompletionHa
   void issue_flush(BlockRequest& request) {
     ClientOperation& operation = allocate_operation(request);
     plan_operation(request, 0, operation);
-    operation.flush_scope =
-        &(flush_scopes_[&request] = flush_tracker_.start_flush(request.volume.id, request.is_fua));
+    operation.flush_scope = &(flush_scopes_[&request] = flush_tracker_.start_flush(
+                                  request.volume.id, reactor_.get_time(), request.is_fua));
     router_.dispatch(operation);
   }
 
@@ -368,6 +369,7 @@ class Client::Implementation final : private RouterHandler, private CompletionHa
     request.handler->handle_completion(request, progress.error);
   }
 
+  Reactor& reactor_;
   MapStore& store_;
   uint64_t min_listed_length_;
   bool is_library_;

@@ -22,14 +22,16 @@ void FlushTracker::add_extents(VolumeState& volume, uint64_t offset, uint32_t le
   }
 }
 
-FlushScope FlushTracker::start_flush(VolumeId volume_id, bool is_full) {
+FlushScope FlushTracker::start_flush(VolumeId volume_id, Timestamp time, bool is_full) {
   const auto [entry, is_new] = volumes_.try_emplace(volume_id);
   VolumeState& volume = entry.value();
   if (is_new) volume.unlisted_write_number = write_number_;
   FlushScope scope{volume_id, write_number_};
   if (++volume.flush_count <= full_flush_count_ || is_full || volume.unlisted_write_number)
     return scope;
-  append_value(scope.payload, FlushListingHeader{volume.last_flush.second});
+  const bool is_candidate = !volume.extents.empty() && time >= volume.next_candidate_time;
+  if (is_candidate) volume.next_candidate_time = time + candidate_interval_;
+  append_value(scope.payload, FlushListingHeader{volume.last_flush.second, is_candidate ? 1U : 0U});
   for (const WrittenExtent& extent : volume.extents) append_value(scope.payload, extent.index);
   if (!volume.extents.empty()) scope.last_block = volume.extents.back().index * kBlocksPerExtent;
   return scope;

@@ -24,8 +24,10 @@ struct FlushScope {
 
 class FlushTracker {
  public:
-  // The first `full_flush_count` flushes of each volume list no extents.
-  explicit FlushTracker(uint32_t full_flush_count) : full_flush_count_(full_flush_count) {}
+  // The first `full_flush_count` flushes of each volume list no extents. After those, one per
+  // `candidate_interval` asks to become the sole writer, which costs a message to every shard.
+  FlushTracker(uint32_t full_flush_count, Duration candidate_interval)
+      : full_flush_count_(full_flush_count), candidate_interval_(candidate_interval) {}
 
   // Call it when a write or a trim ends, with any result.
   void record_write(VolumeId volume_id, uint64_t offset, uint32_t length) {
@@ -33,7 +35,7 @@ class FlushTracker {
       add_extents(entry.value(), offset, length);
     }
   }
-  FlushScope start_flush(VolumeId volume_id, bool is_full);
+  FlushScope start_flush(VolumeId volume_id, Timestamp time, bool is_full);
   // Call it for a flush that has succeeded, and whose last attempt had `map_version`.
   void finish_flush(const FlushScope& scope, MapVersion map_version);
 
@@ -49,11 +51,13 @@ class FlushTracker {
     // The highest write_number of the flushes that have succeeded, and that flush's map version.
     std::pair<uint64_t, MapVersion> last_flush;
     uint64_t flush_count = 0;
+    Timestamp next_candidate_time{};
   };
 
   void add_extents(VolumeState& volume, uint64_t offset, uint32_t length);
 
   const uint32_t full_flush_count_;
+  const Duration candidate_interval_;
   uint64_t write_number_ = 0;
   tsl::robin_map<VolumeId, VolumeState, IntegerHash> volumes_;  // Those that have had a flush.
 };

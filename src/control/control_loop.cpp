@@ -261,6 +261,7 @@ ControlLoop::ControlLoop(Reactor& reactor, MapStore& store, MapDatabase& databas
                          std::span<const ShardMetrics> metrics, const ControlOptions& options,
                          ControlHooks hooks)
     : reactor_(reactor),
+      metrics_(metrics),
       implementation_(std::make_shared<Implementation>(reactor, store, database, std::move(node),
                                                        metrics, options, std::move(hooks))) {}
 

@@ -82,6 +82,9 @@ class ControlLoop final : public ControlPort {
   // Asks some other nodes to read the database now. Call it on the loop's thread.
   void request_peer_reads();
 
+  [[nodiscard]] std::span<const ShardMetrics> get_shard_metrics() const override {
+    return metrics_;
+  }
   void propose(Transition transition) override;
   void propose_urgently(Transition transition) override;
   void report_slices(std::vector<SliceReport> reports) override;
@@ -99,6 +102,7 @@ class ControlLoop final : public ControlPort {
   void post_call(Method method, Arguments... arguments);
 
   Reactor& reactor_;
+  std::span<const ShardMetrics> metrics_;
   std::shared_ptr<Implementation> implementation_;
 };
 

@@ -123,6 +123,7 @@ class ControllerShard::Implementation final : public MessageHandler {
     for (const HomePointer& home : context_.runnable_homes) {
       if (!home->is_closed()) home->handle_map();
     }
+    context_.flusher.handle_map();
     context_.flush_coordinator.handle_map();
     context_.snapshot_reporter.handle_map(previous);
     // Hosts learn of a planned move from the replies to their requests, which are forwarded.

@@ -6,6 +6,7 @@
 #include <functional>
 #include <mutex>
 #include <set>
+#include <span>
 
 #include "base/counter.hpp"
 #include "base/request_metrics.hpp"
@@ -15,6 +16,7 @@
 #include "map/mark_transitions.hpp"
 #include "map/slice_report.hpp"
 #include "map/sole_writers.hpp"
+#include "shard/clean_volume_table.hpp"
 #include "shard/link_latency.hpp"
 #include "shard/request_sampler.hpp"
 #include "shard/revoked_write.hpp"
@@ -65,6 +67,7 @@ struct ShardMetrics : ShardCounters<Counter> {
   // Set by the control loop: not 0 while the homes are to keep shutdown markers in the pool.
   mutable std::atomic<uint32_t> destage_request_number{0};
   std::atomic<DestageCompletion> destage_completion;
+  CleanVolumeTable clean_volumes;  // Read by the node's other shards.
   mutable RequestSampler sampler;  // Draining it changes none of the figures above.
 
   [[nodiscard]] SequenceNumber get_sequence_number() const {
@@ -76,6 +79,8 @@ struct ShardMetrics : ShardCounters<Counter> {
 class ControlPort {
  public:
   virtual ~ControlPort() = default;
+  // Of all shards of this node, by index.
+  [[nodiscard]] virtual std::span<const ShardMetrics> get_shard_metrics() const { return {}; }
   // Retries until `transition` is committed or returns an error. The shard sees the outcome as a
   // new map version. A transition that succeeds without an edit still creates a version.
   virtual void propose(Transition transition) = 0;

@@ -15,7 +15,7 @@ inline constexpr size_t kMaxFlushedExtentCount = 32;
 struct FlushListingHeader {
   // The map version with which the session sent the newest of those flushes.
   MapVersion base_version = 0;
-  uint32_t reserved = 0;
+  uint32_t is_candidate = 0;  // The session asks to become the sole writer, unless it is.
 };
 static_assert(sizeof(FlushListingHeader) == 8);
 

@@ -1,6 +1,7 @@
 #include "controller/durability/flush_coordinator.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <set>
 
 #include "base/test_hooks.hpp"
@@ -20,7 +21,7 @@ constexpr uint16_t kValidFlushFlags =
 std::optional<FlushListing> decode_flush_listing(VolumeId volume_id, ByteSpan payload) {
   const auto header = consume_value<FlushListingHeader>(payload);
   if (!header || payload.size() > kMaxFlushedExtentCount * sizeof(uint64_t)) return std::nullopt;
-  FlushListing listing{header->base_version};
+  FlushListing listing{header->base_version, header->is_candidate != 0};
   while (const auto extent = consume_value<uint64_t>(payload)) {
     if (*extent >= kMaxVolumeSize / kExtentSize) return std::nullopt;
     const RoutingKey key = get_routing_key(volume_id, *extent * kBlocksPerExtent);
@@ -103,7 +104,7 @@ void FlushCoordinator::plan_volume_flush(PendingFlush& flush) {
   const FlushRequest& request = flush.request;
   flush.is_partial = may_be_partial(request);
   if (!flush.is_partial) {
-    flush.is_candidate = request.listing && !request.listing->ranges.empty();
+    flush.is_candidate = request.listing && request.listing->is_candidate;
     flush.plan = planner_.plan_all_ranges(/*needs_witnesses=*/true);
     return;
   }
@@ -130,23 +131,49 @@ void FlushCoordinator::send_requests(uint64_t tag, PendingFlush& flush) {
   const FlushPlan& plan = *flush.plan;
   const VolumeId volume_id = flush.request.volume_id;
   const SessionId candidate_id = flush.is_candidate ? flush.request.session_id : 0;
-  for (const ShardId shard : plan.homes) {
+  const bool uses_groups = flush.action == FlushAction::kDestage && !flush.is_candidate &&
+                           !plan.shard_groups.empty() && is_rule_enabled("list_clean_shards");
+  const auto send_request = [&](ShardId shard, FlushAction action) {
+    ++flush.awaited_reply_count;
     sender_.add_request(
         shard,
-        {.tag = tag, .volume_id = volume_id, .action = flush.action, .candidate_id = candidate_id});
+        {.tag = tag, .volume_id = volume_id, .action = action, .candidate_id = candidate_id});
+  };
+  const auto is_in_group = [&](ShardId shard) {
+    return uses_groups && shard.index < kShardMaskBitCount &&
+           plan.shard_groups.contains(shard.node);
+  };
+  for (const ShardId shard : plan.homes) {
+    if (!is_in_group(shard)) send_request(shard, flush.action);
   }
   for (const ShardId shard : plan.witnesses) {
-    sender_.add_request(shard, {tag, volume_id, FlushAction::kConfirm});
+    if (!is_in_group(shard)) send_request(shard, FlushAction::kConfirm);
   }
-  flush.awaited_reply_count = plan.homes.size() + plan.witnesses.size();
+  for (const auto& [node, mask] : plan.shard_groups) {
+    if (!uses_groups) break;
+    const uint32_t index = context_.get_shard_id().index % plan.map->find_node(node)->shard_count;
+    send_request({node, index}, FlushAction::kListCleanShards);
+  }
   if (flush.awaited_reply_count != 0) return;
   if (plan.blocked_ranges.empty()) return advance_flush(tag);
   record_probe("controller.flush_deferred");
   blocked_tags_.push_back(tag);
 }
 
+// A witness gets a kDestage too, after which its node can list it as clean.
+void FlushCoordinator::send_group_requests(PendingFlush& flush, const ShardFlushReply& reply) {
+  const auto group = flush.plan->shard_groups.find(reply.listed_node);
+  if (group == flush.plan->shard_groups.end()) return;
+  for (ShardMask mask = group->second & ~reply.clean_shard_mask; mask != 0; mask &= mask - 1) {
+    ++flush.awaited_reply_count;
+    sender_.add_request({group->first, static_cast<uint32_t>(std::countr_zero(mask))},
+                        {reply.tag, flush.request.volume_id, FlushAction::kDestage});
+  }
+}
+
 void FlushCoordinator::handle_reply(const ShardFlushReply& reply) {
   PendingFlush& flush = flushes_.at(reply.tag);
+  if (reply.listed_node != 0) send_group_requests(flush, reply);
   flush.is_candidate &= reply.has_other_writer == 0;
   if (reply.status == IoStatus::kRetry) {
     flush.has_missing_reply = true;

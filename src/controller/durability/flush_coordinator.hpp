@@ -18,6 +18,7 @@ struct ShardContext;
 // See wire/flush_listing.hpp.
 struct FlushListing {
   MapVersion base_version = 0;
+  bool is_candidate = false;
   KeyRanges ranges;
 };
 
@@ -72,6 +73,8 @@ class FlushCoordinator {
   void send_requests(uint64_t tag, PendingFlush& flush);
   // Call it once no reply is awaited.
   void advance_flush(uint64_t tag);
+  // Asks the shards of a group that `reply` does not list as clean.
+  void send_group_requests(PendingFlush& flush, const ShardFlushReply& reply);
   void erase_flush(uint64_t tag);
   // Answers `request` with success, unless its volume has lost data or it is no longer allowed.
   void finish_flush(const FlushRequest& request);

@@ -12,7 +12,14 @@ enum class FlushAction : uint32_t {
   kConfirm = 1,  // Only the reply's map version matters.
   kDestage = 2,  // Stores the volume's acknowledged writes in the pool.
   kBarrier = 3,  // See kIoBarrier.
+  // Answered at once, for all shards of the receiver's node. Each shard in the reply's
+  // clean_shard_mask would have answered a kDestage at once, with the same map version.
+  kListCleanShards = 4,
 };
+
+// Bit i stands for a controller's shard with the index i.
+using ShardMask = uint64_t;
+inline constexpr uint32_t kShardMaskBitCount = 64;
 
 // kShardFlush is an array of these. The action applies to each slice whose home is the receiver and
 // whose epoch, in the reply's map, is not newer than the request's map version.
@@ -30,7 +37,10 @@ struct ShardFlushReply {
   uint64_t tag = 0;
   IoStatus status{};              // kOk or kNoSpace.
   uint32_t has_other_writer = 0;  // Besides the candidate, recently.
+  ShardMask clean_shard_mask = 0;
+  NodeId listed_node = 0;  // The sender, in a reply to kListCleanShards.
+  uint32_t reserved = 0;
 };
-static_assert(sizeof(ShardFlushReply) == 16);
+static_assert(sizeof(ShardFlushReply) == 32);
 
 }  // namespace symblock

@@ -4,16 +4,21 @@
 #include <boost/container/small_vector.hpp>
 
 #include <algorithm>
+#include <bit>
 #include <iterator>
 
 #include "base/test_hooks.hpp"
 #include "map/pool_placement.hpp"
 #include "map/pool_replicas.hpp"
+#include "wire/flush_listing.hpp"
 
 namespace symblock {
 namespace {
 
 using WitnessList = boost::container::small_vector<ShardId, 4>;
+
+// For fewer shards, a listing saves no message, and it delays the dirty ones by a round trip.
+constexpr int kMinGroupShardCount = 3;
 
 const KeyRanges::value_type kAllKeys{0, UINT64_MAX};
 
@@ -47,6 +52,21 @@ bool list_witnesses(const ClusterMap& map, const Slice& slice, WitnessList& witn
   }
   return count_pool_replicas(base, ReplicaState::kInSync) != 0 &&
          !is_sole_replica_unconfirmed(base);
+}
+
+void group_shards(FlushPlan& plan) {
+  boost::container::flat_map<NodeId, ShardMask> masks;
+  for (const auto* shards : {&plan.homes, &plan.witnesses}) {
+    for (const ShardId shard : *shards) {
+      if (shard.index < kShardMaskBitCount) masks[shard.node] |= ShardMask{1} << shard.index;
+    }
+  }
+  for (const auto& [node, mask] : masks) {
+    if (std::popcount(mask) >= kMinGroupShardCount &&
+        plan.map->find_node(node)->role == NodeRole::kController) {
+      plan.shard_groups.emplace(node, mask);
+    }
+  }
 }
 
 KeyRanges merge_key_ranges(KeyRanges ranges) {
@@ -94,6 +114,10 @@ FlushPlanPointer FlushPlanner::plan_ranges(KeyRanges ranges, bool needs_witnesse
   });
   plan.homes.assign(homes.begin(), homes.end());
   std::ranges::set_difference(witnesses, homes, std::back_inserter(plan.witnesses));
+  // The shards of a few ranges have just been written, or hold their mirrors.
+  if (plan.ranges.size() > kMaxFlushedExtentCount ||
+      (!plan.ranges.empty() && plan.ranges.front() == kAllKeys))
+    group_shards(plan);
   return std::make_shared<const FlushPlan>(std::move(plan));
 }
 

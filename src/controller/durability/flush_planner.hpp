@@ -2,12 +2,15 @@
 // visited once per map version, and not once per flush.
 #pragma once
 
+#include <boost/container/flat_map.hpp>
+
 #include <array>
 #include <map>
 #include <memory>
 #include <utility>
 #include <vector>
 
+#include "controller/durability/flush_messages.hpp"
 #include "map/cluster_map.hpp"
 
 namespace symblock {
@@ -21,6 +24,8 @@ struct FlushPlan {
   bool needs_witnesses = false;
   std::vector<ShardId> homes;
   std::vector<ShardId> witnesses;  // Of controllers and of pool nodes.
+  // For each controller that has many of those shards. One of its shards can answer for them all.
+  boost::container::flat_map<NodeId, ShardMask> shard_groups;
   // The parts of `ranges` for which no shard is asked: their slice has no home, or lacks a witness.
   KeyRanges blocked_ranges;
 };

@@ -39,6 +39,10 @@ bool ShardFlusher::handle_request(FlushRequester requester, const ShardFlushRequ
       predictor_.record_flush(request.volume_id, context_.reactor.get_time());
       add_requester(request.volume_id, requester);
       return true;
+    case FlushAction::kListCleanShards:
+      add_reply(requester, {.clean_shard_mask = list_clean_shards(request.volume_id),
+                            .listed_node = context_.get_shard_id().node});
+      return true;
     case FlushAction::kBarrier: {
       const auto* volume = context_.router.find_volume(request.volume_id);
       barriers_.push_back(
@@ -55,8 +59,30 @@ void ShardFlusher::start_local_flush(VolumeId volume_id) {
   context_.request_batch();
 }
 
-void ShardFlusher::start_predicted_flush(VolumeId volume_id) {
-  if (next_requesters_.contains(volume_id) || !is_rule_enabled("predict_flushes")) return;
+ShardMask ShardFlusher::list_clean_shards(VolumeId volume_id) const {
+  const std::span<const ShardMetrics> shards = context_.control.get_shard_metrics();
+  ShardMask mask = 0;
+  for (size_t index = 0; index < std::min<size_t>(shards.size(), kShardMaskBitCount); ++index) {
+    if (shards[index].clean_volumes.is_clean(volume_id, context_.get_map().version)) {
+      mask |= ShardMask{1} << index;
+    }
+  }
+  return mask;
+}
+
+void ShardFlusher::handle_map() {
+  context_.metrics.clean_volumes.adopt_map(
+      context_.get_map().version,
+      std::exchange(has_new_home_, false) && is_rule_enabled("new_home_is_not_clean"));
+}
+
+void ShardFlusher::record_write(const RecordHeader& header) {
+  const VolumeId volume_id = header.volume_id;
+  if (is_rule_enabled("written_shard_is_not_clean"))
+    context_.metrics.clean_volumes.remove_volume(volume_id);
+  if (header.session_id == 0 || !predictor_.record_write(volume_id) ||
+      next_requesters_.contains(volume_id) || !is_rule_enabled("predict_flushes"))
+    return;
   record_probe("controller.flush_predicted");
   add_requester(volume_id, {FlushRequester::Kind::kPrediction});
 }
@@ -110,18 +136,22 @@ void ShardFlusher::start_rounds() {
 
 // Even before its activation, a home has each acknowledged write that the pool lacks, as a dirty
 // block or as an inherited record. So no other home has anything to do.
-void ShardFlusher::start_round(const RoundPointer& round) {
-  const auto start_in_homes = [&](const auto& index) {
-    for (auto entry = index.lower_bound({round->volume_id, 0});
-         entry != index.end() && entry->first == round->volume_id; ++entry) {
-      record_probe("controller.flush_step");
-      if (SliceHome* home = context_.slices.find_home(entry->second)) {
-        home->get_flusher().start_flush(round);
-      }
+void ShardFlusher::for_each_dirty_home(VolumeId volume_id, auto&& visit) {
+  const auto visit_homes = [&](const auto& index) {
+    for (auto entry = index.lower_bound({volume_id, 0});
+         entry != index.end() && entry->first == volume_id; ++entry) {
+      if (SliceHome* home = context_.slices.find_home(entry->second)) visit(*home);
     }
   };
-  start_in_homes(context_.cache.dirty_volumes);
-  if (is_rule_enabled("flush_finds_inherited")) start_in_homes(inherited_volumes_);
+  visit_homes(context_.cache.dirty_volumes);
+  if (is_rule_enabled("flush_finds_inherited")) visit_homes(inherited_volumes_);
+}
+
+void ShardFlusher::start_round(const RoundPointer& round) {
+  for_each_dirty_home(round->volume_id, [&](SliceHome& home) {
+    record_probe("controller.flush_step");
+    home.get_flusher().start_flush(round);
+  });
   finish_part(*round, IoStatus::kOk);
 }
 
@@ -137,27 +167,35 @@ void ShardFlusher::finish_part(FlushRound& round, IoStatus status) {
   }
   if (next->second.empty()) {
     next_requesters_.erase(next);
+    flushed_volumes_.push_back(round.volume_id);
   } else {
     ready_volumes_.push_back(round.volume_id);
     context_.request_batch();
   }
 }
 
-void ShardFlusher::add_reply(const FlushRequester& requester, IoStatus status) {
-  const ShardFlushReply reply{requester.tag, status, requester.has_other_writer ? 1U : 0U};
+void ShardFlusher::add_reply(const FlushRequester& requester, ShardFlushReply reply) {
+  reply.tag = requester.tag;
+  reply.has_other_writer = requester.has_other_writer ? 1 : 0;
   switch (requester.kind) {
     case FlushRequester::Kind::kPeer:
       return unsent_replies_[requester.channel_id].push_back(reply);
     case FlushRequester::Kind::kOwnCoordinator:
       return own_replies_.push_back(reply);
     case FlushRequester::Kind::kSnapshotReporter:
-      return context_.snapshot_reporter.handle_flush_end(status);
+      return context_.snapshot_reporter.handle_flush_end(reply.status);
     case FlushRequester::Kind::kPrediction:
       return;
   }
 }
 
 void ShardFlusher::send_replies() {
+  for (const VolumeId volume_id : flushed_volumes_) {
+    bool is_clean = true;
+    for_each_dirty_home(volume_id, [&](const SliceHome&) { is_clean = false; });
+    if (is_clean) context_.metrics.clean_volumes.add_volume(volume_id);
+  }
+  flushed_volumes_.clear();
   for (const auto& [channel_id, replies] : unsent_replies_) {
     if (Channel* channel = context_.messenger.find_channel(channel_id)) {
       send_flush_entries(*channel, MessageType::kShardFlushReply, replies);

@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "block/record.hpp"
 #include "block/routing.hpp"
 #include "controller/durability/flush_messages.hpp"
 #include "controller/durability/flush_predictor.hpp"
@@ -45,11 +46,11 @@ class ShardFlusher {
   // From this shard's coordinator, which gets the reply in send_replies.
   void handle_own_request(const ShardFlushRequest& request);
   void start_local_flush(VolumeId volume_id);
-  // A home has committed a write to the caches.
-  void record_write(VolumeId volume_id) {
-    if (predictor_.record_write(volume_id)) [[unlikely]]
-      start_predicted_flush(volume_id);
-  }
+  // A home has committed a record to the caches, and has not acknowledged it yet.
+  void record_write(const RecordHeader& header);
+  void record_new_home() { has_new_home_ = true; }
+  // Runs after the slices have adopted the map.
+  void handle_map();
   void handle_tick();
   // Both run at the end of each batch: before the homes, and after them.
   void start_rounds();
@@ -76,11 +77,16 @@ class ShardFlusher {
 
   bool handle_request(FlushRequester requester, const ShardFlushRequest& request);
   [[nodiscard]] bool is_connected(const FlushRequester& requester) const;
-  void start_predicted_flush(VolumeId volume_id);
+  [[nodiscard]] ShardMask list_clean_shards(VolumeId volume_id) const;
+  // Calls `visit(SliceHome&)` for each home with dirty blocks, and each with inherited records.
+  void for_each_dirty_home(VolumeId volume_id, auto&& visit);
   void add_requester(VolumeId volume_id, const FlushRequester& requester);
   void start_round(const RoundPointer& round);
   void answer_barriers();
-  void add_reply(const FlushRequester& requester, IoStatus status);
+  void add_reply(const FlushRequester& requester, ShardFlushReply reply);
+  void add_reply(const FlushRequester& requester, IoStatus status) {
+    add_reply(requester, ShardFlushReply{.status = status});
+  }
 
   ShardContext& context_;
   FlushPredictor predictor_;
@@ -90,6 +96,8 @@ class ShardFlusher {
   absl::btree_set<std::pair<VolumeId, RoutingKey>> inherited_volumes_;
   std::vector<Barrier> barriers_;
   bool should_check_barriers_ = false;
+  bool has_new_home_ = false;              // Since the last map version.
+  std::vector<VolumeId> flushed_volumes_;  // Their rounds have ended in this batch.
   std::map<ChannelId, std::vector<ShardFlushReply>> unsent_replies_;
   std::vector<ShardFlushReply> own_replies_;
 };

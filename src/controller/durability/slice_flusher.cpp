@@ -10,6 +10,7 @@ namespace symblock {
 
 SliceFlusher::SliceFlusher(HomeContext& home, ReplicatedLog& log, Destager& destager)
     : home_(home), log_(log), destager_(destager) {
+  home.shard.flusher.record_new_home();
   for (const LogRecord& record : home.cache.get_log()) {
     inherited_volumes_.push_back(record.header.volume_id);
     home.shard.flusher.add_inherited_volume(record.header.volume_id, home.get_first_key());

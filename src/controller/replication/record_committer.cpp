@@ -151,7 +151,7 @@ void RecordCommitter::commit_record(LogRecord& record) {
   const size_t unstored_count = home_.cache.count_unstored_blocks();
   home_.cache.commit_record(record, state.is_in_pool);
   if (!state.is_in_pool) {
-    if (header.session_id != 0) home_.shard.flusher.record_write(header.volume_id);
+    home_.shard.flusher.record_write(header);
     if ((header.flags & kRecordNeedsMark) != 0) log_.raise_cached_version(header.version);
     // The blocks that it has replaced in the cache had their own space.
     home_.space.add_credit(

@@ -35,6 +35,7 @@ ControlOptions make_control_options();
 struct ClusterOptions {
   uint64_t seed = 1;
   uint32_t controller_count = 3;
+  uint32_t min_controller_shard_count = 1;
   uint32_t max_controller_shard_count = 1;  // Each node draws its own count.
   uint32_t pool_count = 3;
   uint32_t max_pool_shard_count = 1;

@@ -24,6 +24,9 @@ ClusterOptions draw_cluster_options(uint64_t seed) {
   options.controller_count = random.draw_chance(0.1) ? random.draw_between(6U, 16U)
                                                      : random.draw_value({2U, 3U, 3U, 3U, 4U, 5U});
   options.max_controller_shard_count = random.draw_value({1U, 1U, 2U, 3U});
+  // One shard of such a controller answers flushes for the others.
+  if (options.max_controller_shard_count == 3 && seed % 2 == 0)
+    options.min_controller_shard_count = 3;
   options.pool_count = random.draw_value({2U, 3U, 3U, 3U, 4U, 5U});
   options.max_pool_shard_count = random.draw_value({1U, 1U, 2U});
   options.host_count = random.draw_between(2U, 5U);
@@ -83,6 +86,7 @@ ClusterOptions draw_cluster_options(uint64_t seed) {
   // Sole writers are then set and revoked all the time.
   if (seed % 7 < 4) {
     options.client.sole_writer_flush_count = 1;
+    options.client.sole_writer_request_interval = seed % 2 == 0 ? 0ms : 50ms;
     options.controller.min_sole_writer_duration = 0s;
   }
   options.marks_final_state = seed % 13 != 0;

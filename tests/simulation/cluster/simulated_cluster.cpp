@@ -47,7 +47,8 @@ void SimulatedCluster::add_node(NodeRole role, uint32_t index) {
                             : fmt::format("domain-{}", (index % options.domain_count) + 1);
   node.control_endpoint = {host, static_cast<uint16_t>(is_controller ? 100 : 200)};
   node.shard_count = get_world().get_random().draw_between(
-      1U, is_controller ? options.max_controller_shard_count : options.max_pool_shard_count);
+      is_controller ? options.min_controller_shard_count : 1U,
+      is_controller ? options.max_controller_shard_count : options.max_pool_shard_count);
   if (is_controller) environment_.controller_endpoints.push_back(node.control_endpoint);
   nodes_.emplace_back(environment_, std::move(node));
 }

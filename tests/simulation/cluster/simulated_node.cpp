@@ -37,6 +37,8 @@ class SimulatedNode::Instance final : public ControlPort {
     }
   }
 
+  [[nodiscard]] std::span<const ShardMetrics> get_shard_metrics() const override { return metrics; }
+
   void propose(Transition transition) override {
     held_proposals_.push_back(std::move(transition));
     set_proposals_held(are_proposals_held_);

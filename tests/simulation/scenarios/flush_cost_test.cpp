@@ -172,7 +172,7 @@ TEST(FlushCost, FlushesShareMessagesAndPlans) {
   };
   EXPECT_LT(measure_flush_cost(load).message_count, 2);
   EXPECT_GE(measure_without("share_flush_messages").message_count,
-            2 * (kFlushCostControllerCount - 1));
+            2 * (kFlushCostControllerCount - 2));  // Without the coordinator and the victim.
   EXPECT_GE(measure_without("share_flush_plans").slice_visit_count,
             load.volume_count / kFlushCostControllerCount);
 }

@@ -40,13 +40,18 @@ TEST(Flush, CoversTheWritesOfOtherHostsAndOfClosedSessions) {
 
 TEST(Flush, FollowsASliceThatSwapsToAShardThatHasAnswered) {
   run_scenario("flush_follows_slices", [](Scenario& scenario) {
-    scenario.write(0, kNextBlock);
     const SimulatedNode& home = scenario.get_home(kNextBlock);
     FrameTrap& trap =
         scenario.add_trap(match_frames(MessageType::kShardFlush, {}, home.get_host()));
-    const RequestPointer flush = scenario.submit_flush(1);
+    RequestPointer flush;
+    // A home that is the coordinator sends itself no frame.
+    for (int count = 0; trap.held_streams.empty(); ++count) {
+      Scenario::require(count < 64, "a coordinator other than the home");
+      scenario.write(0, kNextBlock);
+      flush = scenario.submit_flush(1);
+      scenario.run_for(kShortDelay);
+    }
     scenario.wait_for_trap(trap);
-    scenario.run_for(kShortDelay);
     scenario.propose(make_forced_swap(scenario.get_key(kNextBlock)));
     scenario.wait_until("the slice has swapped",
                         [&] { return &scenario.get_home(kNextBlock) != &home; });

@@ -21,6 +21,7 @@ using enum RequestType;
 ClusterOptions make_sole_writer_options(ClusterOptions options = make_scenario_options()) {
   options.controller_count = 6;
   options.client.sole_writer_flush_count = 1;
+  options.client.sole_writer_request_interval = {};
   return options;
 }
 
@@ -263,8 +264,10 @@ TEST(SoleWriter, OtherSessionsWriteDoesNotFollowTheSoleWritersWrite) {
     commit_block(scenario, 0, distant_block);
     scenario.lose_all_caches();
   };
+  missing_rule = "predict_flushes";  // It would destage the block early.
   run_scenario("refuse_excluded_followers", script,
                make_sole_writer_options(make_hot_range_options(6)));
+  missing_rule = {};
 }
 
 TEST(SoleWriter, SecondWriterEndsItAndCachesItsWrites) {

@@ -11,7 +11,7 @@ class FlushTrackerTest : public testing::Test {
  protected:
   static constexpr VolumeId kVolumeId = 7;
 
-  FlushScope start_flush() { return tracker.start_flush(kVolumeId, /*is_full=*/false); }
+  FlushScope start_flush() { return tracker.start_flush(kVolumeId, time, /*is_full=*/false); }
   void write_extent(uint64_t index) {
     tracker.record_write(kVolumeId, index * kExtentSize, kBlockSize);
   }
@@ -26,7 +26,8 @@ class FlushTrackerTest : public testing::Test {
     return extents;
   }
 
-  FlushTracker tracker{4};
+  FlushTracker tracker{4, std::chrono::seconds(1)};
+  Timestamp time{};
 };
 
 TEST_F(FlushTrackerTest, FirstFlushesAreFull) {
@@ -61,6 +62,19 @@ TEST_F(FlushTrackerTest, FlushesAreFullUntilOneCoversTheUnlistedExtents) {
   write_extent(9);
   tracker.finish_flush(scope, 1);
   EXPECT_EQ(list_extents(start_flush()), std::vector<uint64_t>{9});
+}
+
+TEST_F(FlushTrackerTest, OneFlushWithWritesPerIntervalIsACandidate) {
+  const auto is_candidate = [this] {
+    return load_value<FlushListingHeader>(start_flush().payload.data()).is_candidate != 0;
+  };
+  finish_first_flushes();
+  EXPECT_FALSE(is_candidate());
+  write_extent(1);
+  EXPECT_TRUE(is_candidate());
+  EXPECT_FALSE(is_candidate());
+  time += std::chrono::seconds(1);
+  EXPECT_TRUE(is_candidate());
 }
 
 TEST_F(FlushTrackerTest, BaseVersionIsThatOfTheFlushThatCoveredTheLastWrite) {

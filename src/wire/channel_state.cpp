@@ -18,16 +18,24 @@ std::byte* Channel::begin_segmented_frame(MessageType type, size_t body_size) {
 }
 
 void Channel::store_blocks(std::byte* destination, std::span<const ByteSpan> blocks) {
-  const uint32_t checksum_limit =
-      is_within(destination, unfinished_frame_)
-          ? choose_checksum_limit(load_value<FrameHeader>(unfinished_frame_.data()).type,
-                                  is_host_channel_)
-          : kNoChecksumLimit;
+  uint32_t checksum_limit = kNoChecksumLimit;
+  if (is_within(destination, unfinished_frame_)) {
+    checksum_limit = choose_checksum_limit(load_value<FrameHeader>(unfinished_frame_.data()).type,
+                                           is_host_channel_);
+  } else if (is_host_channel_) {
+    const auto& channel = static_cast<ChannelState&>(*this);
+    if (channel.requester_link != nullptr) channel.requester_link->limit_checksum(destination);
+    if (channel.responder_link != nullptr) channel.responder_link->limit_checksum(destination);
+  }
   if (output_ == nullptr || blocks.empty() || blocks.front().size() < checksum_limit) {
     for (const ByteSpan block : blocks) destination = store_bytes(destination, block);
     return;
   }
   store_bytes(destination, blocks.front().first(checksum_limit));
+  if (segment_link_ != nullptr) {
+    segment_link_->mark_block_bytes(
+        unfinished_frame_.subspan(sizeof(ChecksummedHeader) + checksum_limit));
+  }
   finish_frame(checksum_limit);
   output_->store_output(destination, blocks);
 }

@@ -8,7 +8,7 @@ namespace symblock {
 namespace {
 
 constexpr size_t kMaxFreeBufferCount = 256;
-constexpr size_t kPrefetchedFrameSize = 64;  // Covers the reply to a write.
+constexpr size_t kPrefetchedFrameSize = 192;  // Covers the reply to a write.
 // What the kernel charges to a socket buffer for the largest frame. It depends on the driver.
 constexpr size_t kFrameMemorySize = 8192;
 constexpr std::array<std::byte, kMaxDatagramFrameSize> kZeroFragment{};
@@ -22,7 +22,7 @@ std::unique_ptr<FrameBuffer> acquire_frame_buffer(uint64_t sequence, size_t size
   std::unique_ptr<FrameBuffer> buffer = std::move(free_buffers.back());
   free_buffers.pop_back();
   buffer->sequence = sequence;
-  buffer->size = static_cast<uint16_t>(size);
+  buffer->size = buffer->checksummed_size = static_cast<uint16_t>(size);
   buffer->received_fragments = {};
   return buffer;
 }
@@ -33,6 +33,15 @@ void release_frame_buffer(std::unique_ptr<FrameBuffer>& buffer) {
     free_buffers.push_back(std::move(buffer));
   }
   buffer = nullptr;
+}
+
+void DatagramLink::limit_checksum(const std::byte* position) {
+  unsent_slots.for_each_index([&](uint8_t index) {
+    FrameBuffer& frame = *slots[index].sent;
+    if (!is_within(position, frame.get_frame())) return;
+    frame.checksummed_size =
+        std::min<uint16_t>(frame.size, sizeof(FrameHeader) + kRequestPathChecksumLimit);
+  });
 }
 
 size_t DatagramEndpoint::get_frame_capacity(const DatagramSocket& socket) {
@@ -103,6 +112,10 @@ IndexSet DatagramEndpoint::send_unsent_frames(DatagramLink& link, DatagramSocket
     const size_t size = header.get_fragment_size();
     for (uint32_t count = 0; count < header.get_fragment_count(); ++count) {
       header.fragment_index = static_cast<uint8_t>(count);
+      const size_t end_offset = header.get_fragment_offset() + size;
+      header.block_byte_count = std::min(
+          size,
+          end_offset - std::min<size_t>(end_offset, link.slots[index].sent->checksummed_size));
       store_packet(socket.append_datagram(link.peer_address, sizeof header + size), header,
                    frame.subspan(header.get_fragment_offset(), size), get_send_key(link));
     }

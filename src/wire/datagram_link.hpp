@@ -39,7 +39,8 @@ struct IndexSet {
 struct FrameBuffer {
   uint64_t sequence = 0;
   uint16_t size = 0;
-  uint8_t size_class = 0;  // Of the received fragments.
+  uint16_t checksummed_size = 0;  // The rest of a sent frame has checksums of its own.
+  uint8_t size_class = 0;         // Of the received fragments.
   IndexSet received_fragments;
   std::array<std::byte, kMaxDatagramFrameSize> bytes{};
 
@@ -58,6 +59,10 @@ struct DatagramLink {
   };
 
   virtual ~DatagramLink() = default;
+
+  // Limits the packets' checksums to kRequestPathChecksumLimit, if `position` is in an unsent
+  // frame.
+  void limit_checksum(const std::byte* position);
 
   ChannelState* channel = nullptr;  // Null, and without keys, until the peer's DatagramSetup.
   ListHook output_hook;

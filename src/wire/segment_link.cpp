@@ -197,7 +197,8 @@ void SegmentLink::send_packet(PacketKind kind, const SegmentSender::Segment& seg
                              .kind = kind,
                              .size = static_cast<uint16_t>(segment.payload.size()),
                              .stamp = segment.stamp,
-                             .ack = receiver_.make_ack(echoed_stamp_)};
+                             .ack = receiver_.make_ack(echoed_stamp_),
+                             .block_bytes = segment.block_bytes};
   store_packet(context_.socket->append_datagram(path.peer_address, sizeof header + header.size),
                header, segment.payload, path.keys.requester_key);
 }

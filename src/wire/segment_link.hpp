@@ -32,6 +32,8 @@ class SegmentLink {
 
   // Returns the bytes for the next frame, or null if the caller must append it to the connection.
   std::byte* try_append_frame(MessageType type, size_t frame_size);
+  // See SegmentSender.
+  void mark_block_bytes(ByteSpan bytes) { sender_.mark_block_bytes(bytes); }
   [[nodiscard]] size_t get_unsent_size() const { return sender_.get_unsent_size(); }
   // The result of the requester's probes, or nothing while it has none.
   void set_size_class(std::optional<uint8_t> size_class) { size_class_ = size_class; }

@@ -27,6 +27,12 @@ struct SegmentAck {
   friend bool operator==(const SegmentAck&, const SegmentAck&) = default;
 };
 
+// The bytes at each end of a segment that its checksum omits, as in kRequestPathChecksumLimit.
+struct SegmentBlockBytes {
+  uint32_t head_count = 0;
+  uint32_t tail_count = 0;
+};
+
 // Starts a datagram of the kinds kSegment, kSegmentProbe and kSegmentAck. `channel_id` and `kind`
 // have the offsets that they have in a PacketHeader.
 struct SegmentHeader {
@@ -35,11 +41,18 @@ struct SegmentHeader {
   PacketKind kind{};
   uint8_t reserved = 0;
   uint16_t size = 0;      // Of the payload.
-  uint32_t checksum = 0;  // Likewise.
+  uint32_t checksum = 0;  // Of the payload without block_bytes.
   uint64_t stamp = 0;     // The sender's time in nanoseconds, made strictly increasing.
   SegmentAck ack;
+  SegmentBlockBytes block_bytes;
   uint64_t mac = 0;  // Of the preceding fields.
+
+  [[nodiscard]] ByteSpan select_checksummed_bytes(ByteSpan payload) const {
+    payload = payload.subspan(std::min<size_t>(block_bytes.head_count, payload.size()));
+    return payload.first(payload.size() - std::min<size_t>(block_bytes.tail_count, payload.size()));
+  }
 };
+static_assert(sizeof(SegmentHeader) == 96);
 
 struct SegmentPacket {
   SegmentHeader header;

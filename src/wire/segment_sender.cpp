@@ -27,6 +27,14 @@ std::byte* SegmentSender::append_bytes(size_t size) {
   return buffer_.append(size);
 }
 
+void SegmentSender::mark_block_bytes(ByteSpan bytes) {
+  if (bytes.size() > get_unsent_size() ||
+      buffer_.get_bytes().last(bytes.size()).data() != bytes.data()) {
+    return;
+  }
+  block_ranges_.push_back({get_end_offset() - bytes.size(), get_end_offset()});
+}
+
 uint64_t SegmentSender::allocate_stamp(Timestamp now) {
   last_stamp_ = std::max<uint64_t>(last_stamp_ + 1, now.count());
   return last_stamp_;
@@ -84,14 +92,25 @@ uint64_t SegmentSender::allocate_number() {
 
 SegmentSender::Segment SegmentSender::describe_segment(const SentSegment& segment) const {
   return {segment.number, segment.stamp,
-          buffer_.get_bytes().subspan(segment.offset - buffer_offset_, segment.size)};
+          buffer_.get_bytes().subspan(segment.offset - buffer_offset_, segment.size),
+          segment.block_bytes};
 }
 
 SegmentSender::SentSegment SegmentSender::cut_segment(size_t max_size) {
-  const SentSegment segment{.number = next_number_++,
-                            .offset = unsent_offset_,
-                            .size = std::min(max_size, get_unsent_size())};
+  SentSegment segment{.number = next_number_++,
+                      .offset = unsent_offset_,
+                      .size = std::min(max_size, get_unsent_size())};
   unsent_offset_ += segment.size;
+  while (!block_ranges_.empty() && block_ranges_.front().offset < unsent_offset_) {
+    const auto [offset, end_offset] = block_ranges_.front();
+    if (offset <= segment.offset) {
+      segment.block_bytes.head_count = std::min(end_offset, unsent_offset_) - segment.offset;
+    } else if (end_offset >= unsent_offset_) {
+      segment.block_bytes.tail_count = unsent_offset_ - offset;
+    }
+    if (end_offset > unsent_offset_) break;
+    block_ranges_.pop_front();
+  }
   return segment;
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <chrono>
+#include <deque>
 #include <vector>
 
 #include "base/types.hpp"
@@ -17,6 +18,7 @@ class SegmentSender {
     uint64_t number = 0;
     uint64_t stamp = 0;  // Of its last transmission.
     ByteSpan payload;    // Valid until the next append_bytes.
+    SegmentBlockBytes block_bytes;
   };
 
   enum class AckResult : uint8_t {
@@ -27,6 +29,9 @@ class SegmentSender {
 
   // Returns `size` uninitialized bytes at the end of the stream.
   std::byte* append_bytes(size_t size);
+  // Lets the segments' checksums omit `bytes`, which have checksums of their own. Has no effect
+  // unless they are unsent and end the stream.
+  void mark_block_bytes(ByteSpan bytes);
   [[nodiscard]] size_t get_unsent_size() const { return get_end_offset() - unsent_offset_; }
   [[nodiscard]] bool has_segments_in_flight() const { return !in_flight_.empty(); }
   [[nodiscard]] bool has_arrived(uint64_t number) const { return last_ack_.has_segment(number); }
@@ -55,6 +60,12 @@ class SegmentSender {
     uint64_t stamp = 0;
     uint64_t offset = 0;
     size_t size = 0;
+    SegmentBlockBytes block_bytes;
+  };
+
+  struct StreamRange {
+    uint64_t offset = 0;
+    uint64_t end_offset = 0;
   };
 
   [[nodiscard]] uint64_t get_end_offset() const { return buffer_offset_ + buffer_.size(); }
@@ -65,7 +76,8 @@ class SegmentSender {
   ByteBuffer spare_buffer_;
   uint64_t buffer_offset_ = 0;  // Offsets count from the start of the stream.
   uint64_t unsent_offset_ = 0;
-  std::vector<SentSegment> in_flight_;  // In ascending order.
+  std::deque<StreamRange> block_ranges_;  // Those of mark_block_bytes that are not wholly sent.
+  std::vector<SentSegment> in_flight_;    // In ascending order.
   uint64_t next_number_ = 0;
   uint64_t last_stamp_ = 0;
   SegmentAck last_ack_;

@@ -60,6 +60,54 @@ TEST(DamagedFrame, MirrorDoesNotAcknowledgeADamagedBlock) {
   });
 }
 
+// Flips one bit in the middle of the next packet of `kind` that carries a block.
+void damage_block_in_datagram(Scenario& scenario, PacketKind kind) {
+  DatagramNetwork& network = scenario.get_network().get_datagrams();
+  network.set_filter([&scenario, &network, kind, is_armed = true](Datagram datagram) mutable {
+    if (datagram.bytes.size() < kBlockSize ||
+        load_value<PacketHeader>(datagram.bytes.data()).kind != kind ||
+        !std::exchange(is_armed, false)) {
+      return true;
+    }
+    datagram.bytes[kBlockSize / 2] ^= std::byte{1};
+    scenario.get_world().schedule(10us,
+                                  [&network, datagram] { network.inject_datagram(datagram); });
+    return false;
+  });
+}
+
+// A packet's checksum omits the block, so only the block's own can detect the damage.
+TEST(DamagedFrame, BlockInADatagramIsVerifiedByItsReceiver) {
+  ClusterOptions options = make_scenario_options();
+  options.datagrams = {};
+  const auto warm_up_links = [](Scenario& scenario) {
+    for (int count = 0; count < 8; ++count) {
+      scenario.write(0);
+      scenario.run_for(kShortDelay);
+    }
+  };
+  for (const PacketKind kind : {PacketKind::kRequest, PacketKind::kReply}) {
+    const auto script = [&](Scenario& scenario) {
+      warm_up_links(scenario);
+      damage_block_in_datagram(scenario, kind);
+      scenario.write(0);
+      scenario.read(0);
+      Scenario::require(scenario.get_host(0).get_client().get_metrics().checksum_failure_count == 1,
+                        "one checksum failure");
+      scenario.finish_scenario();
+    };
+    run_scenario({}, script, options);
+  }
+  const auto script = [&](Scenario& scenario) {
+    warm_up_links(scenario);
+    damage_block_in_datagram(scenario, PacketKind::kSegment);
+    scenario.write(0);
+    scenario.destroy_node(scenario.get_home());
+    scenario.finish_scenario();
+  };
+  run_scenario("mirror_verifies_blocks", script, options);
+}
+
 TEST(DamagedFrame, PoolDoesNotStoreARecordAtAnotherBlock) {
   run_scenario("messenger.verify_frames", [](Scenario& scenario) {
     scenario.use_new_volume(WritePolicy::kWriteThrough);

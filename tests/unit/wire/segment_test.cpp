@@ -287,6 +287,37 @@ TEST_F(SegmentTest, BurstBeyondTheSocketBufferIsRetransmitted) {
   EXPECT_EQ(connection_byte_count, 0);
 }
 
+TEST(SegmentSender, ChecksumsOmitOnlyMarkedBytes) {
+  constexpr std::byte kBlockByte{1};
+  for (const size_t segment_size : {100, 1000, 4168, 10000}) {
+    SegmentSender sender;
+    const auto append_bytes = [&](size_t size, std::byte value) {
+      const MutableByteSpan bytes(sender.append_bytes(size), size);
+      std::ranges::fill(bytes, value);
+      return bytes;
+    };
+    for (const size_t control_size : {150, 1, 700}) {
+      append_bytes(control_size, std::byte{0});
+      sender.mark_block_bytes(append_bytes(2000, kBlockByte));
+    }
+    const ByteVector foreign_bytes(10);
+    append_bytes(20, std::byte{0});
+    sender.mark_block_bytes(foreign_bytes);
+    size_t checksummed_control_count = 0;
+    size_t checksummed_block_count = 0;
+    for (uint64_t number = 1; const auto segment = sender.take_new_segment(segment_size, {});
+         ++number) {
+      const SegmentHeader header{.block_bytes = segment->block_bytes};
+      const ByteSpan bytes = header.select_checksummed_bytes(segment->payload);
+      checksummed_control_count += std::ranges::count(bytes, std::byte{0});
+      checksummed_block_count += std::ranges::count(bytes, kBlockByte);
+      sender.handle_ack({.next_number = number}, {});
+    }
+    EXPECT_EQ(checksummed_control_count, 871);
+    EXPECT_EQ(checksummed_block_count == 0, segment_size < 2000);
+  }
+}
+
 TEST(SegmentSender, LossShrinksTheWindowAndDeliveryGrowsIt) {
   SegmentSender sender;
   std::fill_n(sender.append_bytes(1000), 1000, std::byte{0});

@@ -228,6 +228,8 @@ class ControllerShard::Implementation final : public MessageHandler {
   void finish_batch() {
     if (!is_admitted_) return;
     context_.mirror_server.commit_records();
+    // Ahead of the bulk records that this batch may send.
+    context_.mirror_server.answer_barriers();
     // Intents and parts that wait for space get it before the deferred writes of hosts.
     if (context_.has_new_space && !context_.blocked_homes.empty() &&
         is_rule_enabled("run_blocked_homes_first"))

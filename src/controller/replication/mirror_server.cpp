@@ -65,26 +65,27 @@ MirrorAck MirrorServer::make_ack(uint64_t barrier_number) const {
 bool MirrorServer::handle_barrier(Channel& channel, ByteSpan body) {
   const auto barrier = consume_value<MirrorBarrier>(body);
   if (!barrier) return false;
-  streams_[channel.get_id()] = {&channel, barrier->number};
-  // Keeps the state that every home knows equal to the announced one.
-  announce_space();
-  ShardTimes& times = context_.router.get_shard_times();
-  times.set_time(context_.get_shard_id(), context_.router.get_recent_writes().read_clock());
-  const MirrorAck ack = make_ack(barrier->number);
-  times.encode_times(store_value(
-      channel.append_frame(MessageType::kMirrorAck, sizeof ack + times.get_encoded_size()), ack));
+  streams_[channel.get_id()] = {&channel, barrier->number, /*needs_ack=*/true};
+  has_unanswered_barrier_ = true;
   return true;
 }
 
 void MirrorServer::announce_space() {
   MirrorAck ack = make_ack(0);
   const bool is_window_closed = ack.window_block_count == 0;
-  if (is_window_closed == was_window_closed_ && ack.flags == announced_flags_) return;
+  const bool has_space_changed =
+      is_window_closed != was_window_closed_ || ack.flags != announced_flags_;
+  if (!std::exchange(has_unanswered_barrier_, false) && !has_space_changed) return;
   was_window_closed_ = is_window_closed;
   announced_flags_ = ack.flags;
-  for (const auto& [id, stream] : streams_) {
+  ShardTimes& times = context_.router.get_shard_times();
+  times.set_time(context_.get_shard_id(), context_.router.get_recent_writes().read_clock());
+  for (auto& [id, stream] : streams_) {
+    if (!std::exchange(stream.needs_ack, false) && !has_space_changed) continue;
     ack.barrier_number = stream.barrier_number;
-    stream.channel->send(MessageType::kMirrorAck, ack);
+    std::byte* body = stream.channel->append_frame(MessageType::kMirrorAck,
+                                                   sizeof ack + times.get_encoded_size());
+    times.encode_times(store_value(body, ack));
   }
 }
 
@@ -204,6 +205,7 @@ bool MirrorServer::handle_record(Channel& channel, const Message& message) {
   if (!record) return false;
   // These cache misses overlap with each other and with the checksum.
   prefetch_object(&cache);
+  context_.cache.prefetch_request(record->header.session_id, record->header.request_id);
   context_.cache.arena.prefetch_free_slot();
   if (!accept_record(channel, *record)) return true;
   if (record->header.version <= cache.get_last_version()) return false;

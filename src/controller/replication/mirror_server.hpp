@@ -1,7 +1,7 @@
 // The receiving side of mirror streams.
 #pragma once
 
-#include <map>
+#include <boost/container/flat_map.hpp>
 #include <vector>
 
 #include "controller/replication/peer_messages.hpp"
@@ -16,7 +16,12 @@ class MirrorServer {
 
   bool handle_message(Channel& channel, const Message& message);
   void handle_close(Channel& channel) { streams_.erase(channel.get_id()); }
-  // Tells every home if the window has opened or closed, or the need for destage has changed.
+  // Acknowledges the batch's last barrier of each stream.
+  void answer_barriers() {
+    if (has_unanswered_barrier_) announce_space();
+  }
+  // As answer_barriers. Also tells every home if the window has opened or closed, or the need for
+  // destage has changed.
   void announce_space();
   // Commits the records that their homes have committed. Must run before the slice table changes.
   void commit_records();
@@ -29,6 +34,7 @@ class MirrorServer {
   struct Stream {
     Channel* channel = nullptr;
     uint64_t barrier_number = 0;
+    bool needs_ack = false;
   };
 
   struct PendingCommit {
@@ -47,8 +53,9 @@ class MirrorServer {
   bool handle_block_fetch(Channel& channel, ByteSpan body);
 
   ShardContext& context_;
-  std::map<ChannelId, Stream> streams_;
+  boost::container::flat_map<ChannelId, Stream> streams_;
   std::vector<PendingCommit> pending_commits_;
+  bool has_unanswered_barrier_ = false;
   bool was_window_closed_ = false;
   uint32_t announced_flags_ = 0;
 };

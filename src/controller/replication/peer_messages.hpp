@@ -73,8 +73,8 @@ inline constexpr uint32_t kMirrorNeedsDestage = 1U << 0;
 // It is nearly full, so the home throttles bulk writes.
 inline constexpr uint32_t kMirrorSpaceLow = 1U << 1;
 
-// Followed by the sender's ShardTimes. Also sent unasked, without those and with the previous
-// number, when the window opens or closes or a flag changes.
+// Followed by the sender's ShardTimes. Also sent unasked, with the previous number,
+// when the window opens or closes or a flag changes.
 struct MirrorAck {
   uint64_t barrier_number = 0;
   uint32_t window_block_count = 0;  // The home sends no record while this many are unacknowledged.

@@ -70,14 +70,15 @@ class Client::Implementation final : private RouterHandler, private CompletionHa
 
   // A write that spans slices completes even after a loss is accepted and its host has an error.
   bool may_have_write_before_recovery(const BlockRequest& request) {
-    MapVersion& settled_version = settled_versions_[request.volume.id];
+    const auto entry = settled_versions_.find(request.volume.id);
+    const MapVersion settled_version = entry != settled_versions_.end() ? entry->second : 0;
     if (request.volume.open_version <= settled_version) return false;
     const MapPointer map = store_.get_map();
     const Volume* volume = map->find_volume(request.volume.id);
     if (volume != nullptr && volume->recovery_version > settled_version) {
       return is_rule_enabled("client.await_writes_before_recovery");
     }
-    settled_version = map->version;
+    settled_versions_[request.volume.id] = map->version;
     return false;
   }
 

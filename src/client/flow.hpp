@@ -50,6 +50,11 @@ class FlowTable {
 
   Flow& get_or_add_flow(VolumeId volume_id, bool has_reads) {
     const uint64_t key = uint64_t{volume_id} << 1 | (has_reads ? 1U : 0U);
+    if (has_inline_flow_ && inline_flow_.key == key) return inline_flow_;
+    if (!has_inline_flow_ && (flows_.empty() || !flows_.contains(key))) {
+      has_inline_flow_ = true;
+      return inline_flow_ = {.key = key};
+    }
     Flow*& flow = flows_[key];
     if (flow == nullptr) {
       flow = &pool_.acquire();
@@ -57,17 +62,19 @@ class FlowTable {
     }
     return *flow;
   }
-  void for_each_flow(const auto& visit) const {
+  void for_each_flow(const auto& visit) {
+    if (has_inline_flow_) visit(inline_flow_);
     if (flows_.empty()) return;
     for (const auto& [key, flow] : flows_) visit(*flow);
   }
 
   // An erased flow must have no waiting operation.
   void erase_flow(Flow& flow) {
-    flows_.erase(flow.key);
+    if (&flow != &inline_flow_) flows_.erase(flow.key);
     release_flow(flow);
   }
   void erase_flows(const auto& is_erased) {
+    if (has_inline_flow_ && is_erased(inline_flow_)) release_flow(inline_flow_);
     for (auto entry = flows_.begin(); entry != flows_.end();) {
       if (is_erased(*entry->second)) {
         release_flow(*entry->second);
@@ -81,9 +88,16 @@ class FlowTable {
  private:
   void release_flow(Flow& flow) {
     flow.ready_hook.unlink();
-    pool_.release(flow);
+    if (&flow == &inline_flow_) {
+      has_inline_flow_ = false;
+    } else {
+      pool_.release(flow);
+    }
   }
 
+  // Most connections have one request at a time, whose flow then costs no further cache miss.
+  bool has_inline_flow_ = false;
+  Flow inline_flow_;
   ObjectPool<Flow>& pool_;
   tsl::robin_map<uint64_t, Flow*, IntegerHash> flows_;
 };

@@ -4,6 +4,7 @@
 #include <cerrno>
 #include <utility>
 
+#include "base/prefetch.hpp"
 #include "base/test_hooks.hpp"
 #include "block/routing.hpp"
 #include "client/flush_tracker.hpp"
@@ -32,6 +33,9 @@ void Router::start_timer() {
 }
 
 void Router::dispatch(ClientOperation& operation) {
+  // These cache misses overlap with those of the routing.
+  if (operation.is_mutation()) prefetch_object(&shard_times_);
+  if (free_attempt_index_ != kNoIndex) prefetch_object(&attempts_[free_attempt_index_]);
   start_timer();
   operation.logical_time = logical_time_;
   route_operation(operation);

@@ -198,6 +198,7 @@ class Router final : private MessageHandler {
   uint32_t used_attempt_count_ = 0;
   uint32_t failed_link_count_ = 0;
   bool is_session_closed_ = false;
+  bool may_await_ping_ = false;  // Otherwise no link has an outstanding ping.
   std::vector<Attempt> attempts_;
   ObjectPool<Flow> flow_pool_;
   tsl::robin_map<uint64_t, Link*, IntegerHash> links_by_shard_;

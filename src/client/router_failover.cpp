@@ -222,8 +222,7 @@ Router::Link* Router::choose_forwarder(const ClientOperation& operation) {
 void Router::handle_tick() {
   ++tick_;
   congestion_.handle_tick();
-  const bool is_idle = used_attempt_count_ == 0 && deferred_.empty() &&
-                       std::ranges::none_of(links_, &Link::has_requests);
+  const bool is_idle = used_attempt_count_ == 0 && deferred_.empty();
   if (is_idle) {
     stalled_tick_count_ = 0;
     shortage_start_tick_.reset();
@@ -232,9 +231,14 @@ void Router::handle_tick() {
   } else {
     active_tick_ = tick_;
   }
-  if (map_ == nullptr) return;
+  // Most ticks then touch no link.
+  if (map_ == nullptr || (is_idle && failed_link_count_ == 0 && !may_await_ping_ &&
+                          tick_ % kFlowSweepTickCount != 0)) {
+    return;
+  }
 
   for (Link& link : links_) check_link(link);
+  may_await_ping_ = std::ranges::any_of(links_, &Link::is_ping_outstanding);
   const auto is_silent = [this](const Link& link) {
     return link.has_requests() && link.get_silence(tick_) >= silence_ticks_;
   };
@@ -304,7 +308,7 @@ bool Router::check_attempts() {
 void Router::send_ping(Link& link) {
   if (link.is_ping_outstanding) return;
   if (link.outstanding_count == 0) link.record_progress(tick_);
-  link.is_ping_outstanding = true;
+  link.is_ping_outstanding = may_await_ping_ = true;
   link.ping_tick = tick_;
   link.is_ping_padded = link.has_failed();
   static constexpr std::array<std::byte, kPingPaddingSize> kPadding{};

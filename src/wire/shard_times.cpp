@@ -48,7 +48,7 @@ size_t ShardTimes::find_index(ShardId shard) const {
 void ShardTimes::encode_times(std::byte* output) {
   const size_t count = count_encoded_times();
   store_bytes(store_value(output, header_),
-              std::as_bytes(std::span(times_).subspan(header_.first_index, count)));
+              std::as_bytes(std::span(times_.data() + header_.first_index, count)));
   const size_t end_index = header_.first_index + count;
   header_.first_index = end_index == times_.size() ? 0 : std::min(end_index, times_.size() - count);
 }

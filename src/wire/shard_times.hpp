@@ -6,8 +6,8 @@
 // is a lower bound of that clock, whichever path it has taken and however long that took.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <cstdint>
-#include <vector>
 
 #include "base/bytes.hpp"
 #include "map/cluster_map.hpp"
@@ -64,8 +64,8 @@ class ShardTimes {
     return std::min(times_.size(), kMaxEncodedCount);
   }
 
-  std::vector<Controller> controllers_;  // By ascending ID.
-  std::vector<ShardTime> times_;
+  boost::container::small_vector<Controller, 8> controllers_;  // By ascending ID.
+  boost::container::small_vector<ShardTime, 16> times_;
   ShardTimesHeader header_;  // Of the next encode_times.
 };
 

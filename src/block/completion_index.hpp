@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/prefetch.hpp"
 #include "base/types.hpp"
 #include "block/routing.hpp"
 
@@ -32,6 +33,10 @@ class CompletionIndex {
     if (index == entries.size()) entries.push_back({.request_id = index + 1});
     free_index = std::exchange(entries[index], entry).request_id;
     return static_cast<EntryId>(index * kPartitionCount + partition_index);
+  }
+
+  void prefetch_entry(EntryId id) const {
+    prefetch_object(&partitions_[id % kPartitionCount].entries[id / kPartitionCount]);
   }
 
   void remove_entry(EntryId id) {

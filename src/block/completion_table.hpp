@@ -4,9 +4,9 @@
 #include <tsl/robin_map.h>
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 #include <cstdint>
 #include <utility>
-#include <vector>
 
 #include "base/hash.hpp"
 #include "base/prefetch_entry.hpp"
@@ -60,6 +60,18 @@ class CompletionTable {
   // Starts loading what `contains` and `add` read into the CPU's cache.
   void prefetch_request(SessionId session_id, uint64_t request_id) const {
     prefetch_entry(windows_, {session_id, get_window_index(request_id)});
+  }
+
+  // The next stage, for what `add` replaces. Calls `prefetch_fact(Handle)` for the stored facts.
+  void prefetch_replaced_facts(SessionId session_id, uint64_t request_id,
+                               const auto& prefetch_fact) const {
+    const auto entry = windows_.find({session_id, get_window_index(request_id)});
+    if (entry == windows_.end()) return;
+    const WindowState& window = entry->second;
+    if (window.watermark_handle != 0) prefetch_fact(window.watermark_handle);
+    if (window.completions.empty()) return;
+    prefetch_fact(window.completions.front().handle);
+    index_.prefetch_entry(window.completions.front().entry_id);
   }
 
   // Adds the watermark and the completion record of `header`, if it has them.
@@ -141,10 +153,13 @@ class CompletionTable {
     }
   };
 
+  // A host's previous write in a shard is normally answered before its next one arrives there.
+  using CompletionList = boost::container::small_vector<Completion, 1>;
+
   struct WindowState {
     uint64_t watermark = 0;
     Handle watermark_handle = 0;
-    std::vector<Completion> completions;  // Ordered by request ID.
+    CompletionList completions;  // Ordered by request ID.
   };
 
   void release_completion(const Completion& completion) {
@@ -152,8 +167,8 @@ class CompletionTable {
     index_.remove_entry(completion.entry_id);
   }
 
-  static std::vector<Completion>::const_iterator find_position(const WindowState& window,
-                                                               uint64_t request_id) {
+  static CompletionList::const_iterator find_position(const WindowState& window,
+                                                      uint64_t request_id) {
     const auto& completions = window.completions;
     if (completions.empty() || completions.back().request_id < request_id) return completions.end();
     return std::ranges::lower_bound(completions, request_id, {}, &Completion::request_id);

@@ -115,6 +115,9 @@ void CachedSlice::prefetch_replaced_slot() const {
   const RecordHeader& header = log_.front().header;
   cache_.arena.prefetch_slot({header.volume_id, header.first_block});
   cache_.arena.prefetch_stored_slot({header.volume_id, header.first_block});
+  cache_.completions.prefetch_replaced_facts(
+      header.session_id, header.request_id,
+      [this](CellTable::Handle handle) { prefetch_object(&cache_.cells.get_cell(handle)); });
 }
 
 void CachedSlice::commit_record(LogRecord& record, bool is_in_pool) {

@@ -1,16 +1,17 @@
 // Finds the keys, such as ranges or volumes, whose sampled load exceeds a rate.
 #pragma once
 
+#include <tsl/robin_map.h>
 #include <boost/container/flat_set.hpp>
 #include <cstdint>
-#include <map>
 #include <utility>
 
+#include "base/hash.hpp"
 #include "base/types.hpp"
 
 namespace symblock {
 
-template <typename Key>
+template <typename Key, typename Hash = IntegerHash>
 class HotKeyDetector {
  public:
   static constexpr Duration kWindowLength = std::chrono::milliseconds(100);
@@ -44,7 +45,7 @@ class HotKeyDetector {
   boost::container::flat_set<Key> hot_keys_;
   double hot_rate_;
   Timestamp window_start_{};
-  std::map<Key, uint64_t> loads_;  // Of the current window.
+  tsl::robin_map<Key, uint64_t, Hash> loads_;  // Of the current window.
 };
 
 }  // namespace symblock

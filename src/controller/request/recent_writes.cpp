@@ -1,6 +1,7 @@
 #include "controller/request/recent_writes.hpp"
 
 #include "base/hash.hpp"
+#include "base/prefetch.hpp"
 
 namespace symblock {
 namespace {
@@ -12,6 +13,11 @@ size_t hash_block(VolumeId volume_id, uint64_t block_index) {
 }
 
 }  // namespace
+
+void RecentWrites::prefetch_bucket(const BlockAddress& address) const {
+  if (buckets_.empty()) return;
+  prefetch_object(&buckets_[hash_block(address.volume_id, address.block_index) % kBucketCount]);
+}
 
 void RecentWrites::record_volume_write(VolumeWriters& writers, WriterId writer_id) {
   writers.last_writes.record_write(writer_id, advance_clock());

@@ -44,6 +44,8 @@ class RecentWrites {
   // Returns a time that is above all earlier ones.
   ShardTime advance_clock() { return time_ = read_clock() + 1; }
 
+  // Starts loading what has_conflict and record_write read into the CPU's cache.
+  void prefetch_bucket(const BlockAddress& address) const;
   void record_write(VolumeWriters& writers, const BlockRange& range, WriterId writer_id);
   // Counts as a write of every block.
   void record_volume_write(VolumeWriters& writers, WriterId writer_id);

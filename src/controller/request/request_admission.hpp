@@ -38,6 +38,10 @@ class RequestAdmission final : private MemoryBudgetHandler {
   explicit RequestAdmission(ShardContext& context);
 
   void prefetch_requester(ChannelId channel_id) const { prefetch_entry(requesters_, channel_id); }
+  void prefetch_account(ChannelId channel_id) const {
+    const auto entry = requesters_.find(channel_id);
+    if (entry != requesters_.end()) prefetch_object(entry->second.account.get());
+  }
   // See MessageHandler::accept_large_request. Answers a request that it does not accept.
   bool accept_large_request(Channel& channel, const FrameHeader& frame, const IoRequest& header);
   // For each request and ping. Until it is charged, its reply affects no other request.

@@ -142,14 +142,19 @@ void RequestRouter::prefetch_request(ChannelId channel_id, const IoRequest& head
     access_.prefetch_session(header.session_id);
     context_.slices.prefetch_bucket(key);
     context_.cache.arena.prefetch_bucket(address);
-    if (is_write) context_.cache.prefetch_request(header.session_id, header.request_id);
+    if (!is_write) return;
+    context_.cache.prefetch_request(header.session_id, header.request_id);
+    recent_writes_.prefetch_bucket(address);
     return;
   }
   if (const LocalCopy* copy = context_.slices.find_copy(key)) {
     if (copy->home) copy->home->prefetch_request_path();
     prefetch_object(copy->cache.get());
   }
-  if (!is_write) context_.cache.arena.prefetch_slot(address);
+  context_.admission.prefetch_account(channel_id);
+  if (is_write) return;
+  context_.cache.arena.prefetch_slot(address);
+  context_.cache.arena.prefetch_stored_slot(address);
 }
 
 void RequestRouter::start_request(Request& request) {

@@ -95,6 +95,13 @@ class RequestRouter final : public ScheduledRequestHandler {
   }
 
  private:
+  struct RequestRangeHash {
+    size_t operator()(const RequestRange& range) const {
+      return IntegerHash()(IntegerHash()(range.volume_id) + range.offset + range.length +
+                           static_cast<uint8_t>(range.operation));
+    }
+  };
+
   void handle_volume_request(const Message& message, IoRequest header, ByteSpan payload,
                              RequestArrival& arrival);
   void start_request(Request& request) override;
@@ -107,7 +114,7 @@ class RequestRouter final : public ScheduledRequestHandler {
   ObjectPool<Request> requests_;
   LogicalTime logical_time_ = 0;
   uint64_t arrival_count_ = 0;
-  HotKeyDetector<RequestRange> hot_ranges_;
+  HotKeyDetector<RequestRange, RequestRangeHash> hot_ranges_;
   // Per home. Hosts that time out on a flooded home must not flood it through the forwarders.
   size_t max_forwarded_bytes_ = 0;
   // Flat copies of the map's tables.

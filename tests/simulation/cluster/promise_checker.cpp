@@ -420,8 +420,9 @@ bool PromiseChecker::is_error_justified(const HostRequest& request) const {
       return closed_sessions_.contains(request.session_id);
     case ENOSPC:
       if (environment_.options.may_fill_file_system) {
+        // A repeated FUA trim is answered by a flush.
         return request.type == RequestType::kWrite || request.type == RequestType::kFlush ||
-               is_partial_trim;
+               is_partial_trim || request.is_fua;
       }
       return environment_.options.may_fill_pool &&
              (request.type == RequestType::kWrite ||

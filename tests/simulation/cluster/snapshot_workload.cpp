@@ -72,6 +72,24 @@ void SnapshotWorkload::create_snapshot() {
                                       std::ranges::copy(snapshots, std::back_inserter(snapshots_));
                                       schedule_command();
                                     });
+  if (random_.draw_chance(0.5)) submit_dependent_write(name_count_, 100);
+}
+
+// Each follows the previous one's reply, and mostly has another host and another home.
+void SnapshotWorkload::submit_dependent_write(uint64_t name_number, int count) {
+  if (count == 0 || name_number != name_count_ || !is_command_pending_ || workload_.is_paused()) {
+    return;
+  }
+  SimulatedHost& host = random_.draw_element(cluster_.get_hosts());
+  const Volume& volume = random_.draw_element(workload_.get_volumes());
+  if (!host.open_volume(volume)) return;
+  const RequestPointer write =
+      make_request(RequestType::kWrite, volume,
+                   workload_.draw_range(RequestType::kWrite, volume).offset, kSectorSize);
+  write->callback = [=, this](const HostRequest&) {
+    submit_dependent_write(name_number, count - 1);
+  };
+  host.submit(write);
 }
 
 void SnapshotWorkload::schedule_read() {

@@ -29,6 +29,8 @@ class SnapshotWorkload {
   void schedule_command();
   void submit_command();
   void create_snapshot();
+  // Continues for up to `count` writes, until the creation of the snapshot `name_number` has ended.
+  void submit_dependent_write(uint64_t name_number, int count);
   void schedule_read();
 
   SimulatedCluster& cluster_;

@@ -169,6 +169,16 @@ INSTANTIATE_TEST_SUITE_P(Random, BrokenInvariant,
                                          "map.retain_dropped_copies", "flush_destages",
                                          "fua_awaits_pool", "refuse_before_loss"));
 
+// It fails in a third of the seeds.
+TEST(Random, SnapshotWithoutItsDirtyBlocksIsCaught) {
+  SeedOptions options{.seed = kFirstSnapshotSeed, .disabled_rule = "preserve_dirty_block"};
+  for (; options.seed < kFirstSnapshotSeed + 50; ++options.seed) {
+    const std::string failure = run_seed(options).failure;
+    if (failure.starts_with("stale_read") || failure.starts_with("partial_write")) return;
+  }
+  FAIL() << "no snapshot had wrong contents";
+}
+
 TEST(Random, SeedReproducesItsRunExactly) {
   std::set<uint64_t> hashes;
   // Each of these runs in a new process, and is then repeated in this one.

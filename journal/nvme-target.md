@@ -1,7 +1,23 @@
 # The NVMe/TCP target
 
-`src/nvme` has the transport, discovery and the admin commands. No node runs it, and it refuses every I/O command: Linux repeats a
-write on another path at once after a timeout, so an association must first be a writer of hold and confirm.
+**Problem.** A host needed the agent, whose restart fails its kernel devices. An unmodified Linux host should use native multipath through every controller.
+But Linux repeats a write on another path at once, and nothing marks the repetition. In a prototype, a paused target restored old data over a later write in 6 of 6 trials.
+
+## The fence
+
+| Option | Verdict |
+|---|---|
+| The host waits before it retries (TP4129, TP8028) | Linux 6.12 has neither, and a paused process honors no quiesce time. |
+| Evict the paused controller | Needs etcd, and misses a healthy controller whose host has given up. |
+| Check the socket | Misses a delayed FIN. |
+| An R2T for every write | Gives evidence only once, and none for Write Zeroes. |
+| Each association is a writer of [hold and confirm](hold-and-confirm.md), and an event request is its probe | Chosen. [The protocol](../docs/protocol.md#nvme-associations) has the rules. |
+
+`NvmeFailover.*` fails without the probe, and without the writer per association. The real-process test pauses a drained controller that is never evicted, and keeps
+its sockets open. Linux cannot do that, so a small host in Python does.
+
+The specification masks a notice until the host has read its log page. Probes ignore the mask. Otherwise each would take two round trips, and
+Linux without native multipath, which never reads the ANA log, would get only one.
 
 ## Decisions
 
@@ -10,18 +26,26 @@ write on another path at once after a timeout, so an association must first be a
 | The specification's structures | Write them; SPDK; libnvme's header | libnvme's. It is packaged, needs no linking, and nvme-cli decodes with the same layouts. Only the PDUs and the command entry are ours. |
 | When to validate a PDU | Once it is complete; in stages | In stages: 8 bytes, the header with its digest, the rest. So no size is trusted before its check, and a damaged size does not wait for bytes that never come. |
 | An I/O queue fails | Close every queue; keep the admin queue | Keep it, for properties only. Linux closes its I/O queues first and then writes CC and polls CSTS. The association never becomes ready again. |
-| A host that does not read | Pause its input; end the connection | End it once its unsent output exceeds what its queue's depth allows. The fence must never pause an admin queue, and received input is delivered even after a pause. |
-| A Connect that may work later | With or without Do Not Retry | Without, because Linux 6.12 would delete the path. |
+| No memory for a command | Pause the input; keep the command | Keep it, with its capsule. A pause would hold back the data of the writes that have memory, and the fence must never pause an admin queue. |
+| Whose memory | An association's; a host's for one volume | The host's. While a slice is offline, Linux resets its path every 30 s, and each association would leave its own limit's worth behind. |
+| A Connect that may work later | With or without Do Not Retry | Without, because Linux 6.12 would delete the path. An evicted controller's map may be old, so it refuses nobody for good. |
+| When to wait for the host's session | At Connect; when it enables the controller | The latter, which follows authentication. So a stranger causes no map change. |
+| What the map records | An attachment per connection, as for NBD; a namespace ID per grant | The ID. A reconnection then needs no etcd and leaves no mark. One function replaces every outdated ID after each admin request, by comparing versions. The guards use the reports of open volumes. |
+| The counter of namespace IDs | Per host; per cluster | Per cluster. A host that is deleted and created again would otherwise get its old IDs for other volumes. |
+| Controller IDs | Blocks of 256 on demand; one block of 1,024 | One block, chosen at the node's admission, which needs no request of its own. That limits NVMe to 63 controllers. |
+| A range beyond the volume | Refuse it; fetch the map first | Fetch. The host may have learned of a resize through another path. |
+| Bidirectional authentication | Require it; offer it | Offer it. `connect-all` of nvme-cli 2.3 has no option for the controller's secret, and the controller gains nothing from it. |
 
-## Tested
+## Wrong guesses
 
-Linux 6.1 with nvme-cli discovers two targets and builds one multipath device, with and without digests. It follows a resize, a new and a
-removed namespace, resets a controller and disconnects (`test_nvme_admin.py`). The fuzz target ran for 2 minutes without a finding.
+- **Removing a namespace before adding its successor is enough.** Both have the volume's UUID, and Linux rejects the successor while *any* path has the old one. It does not scan
+  again by itself, and no gateway knows the other paths. A new UUID would change the device's name, and differ between the hosts of a shared volume. Linux reads a namespace a second time
+  only if it accepts it, so a gateway repeats its notice until it sees that, at intervals that double up to 16 s.
+- **Closing the connection refuses a host quickly.** While Linux connects, it notices a close only when a command times out. One refused `nvme connect` took 3 minutes. The target now answers with a status.
+- **A multiplicative hash orders the controllers.** 100 hosts started with only 14 of 20 controllers. It is now XXH3.
 
-## Missing before a node may run it
+## Not done
 
-- I/O commands with R2T, and the fence's probes as ANA notices. `Association` keeps the one event request that they need.
-- `TargetOptions::find_host` from the map: NQNs, addresses, namespace IDs, ports and leases of controller IDs.
-- DH-HMAC-CHAP. An I/O queue is now tied to its association only by the host's NQN, ID and address.
-- Limits per host on associations and on connections that wait to close, and a rate limit on the warnings.
-- The ANA state "inaccessible" before a shutdown.
+Reservations, TLS, discovery on port 8009, and a target in the agent. Each host's session has its own connections to the shards, so requests of different hosts are not batched.
+The balancer does not count a gateway's load. A flush fails once per association for a write that was damaged in every cache, so a host whose only path ended
+before that reply misses the error.

@@ -203,9 +203,17 @@ def test_linux_never_writes_what_it_queued_during_a_fence(start_cluster, scratch
         assert open_disk(cluster, "disk").read(len(data)) == data
         guest.run_command(f"dd if=/dev/zero of={guest.get_device()} bs=4k count=1 oflag=direct")
 
+        # A dead path keeps the old namespace, and so keeps out its successor.
+        cluster.kill_nodes("controller-1")
+        cluster.run_command("host", "rekey", "guest", "--output", "-")
+        guest.wait_for_output(f"ls -d {PATHS} | wc -l", ["1"])
+        guest.run_command("nvme disconnect --device nvme0")
+        guest.wait_for_output(f"cat {PATHS}/nsid", [get_namespace_id(cluster, "disk")] * 2)
+
 
 def test_linux_connects_only_with_the_current_secrets(start_cluster, scratch_directory):
     cluster = start_cluster(nvme="true")
+    advertise_guest_address(cluster)
     create_nvme_host(cluster)
     node = cluster.get_node("controller-1")
     options = get_secret_options(cluster)
@@ -214,10 +222,9 @@ def test_linux_connects_only_with_the_current_secrets(start_cluster, scratch_dir
         for wrong_options in ("", f"--dhchap-secret {controller_secret}",
                               options.replace(controller_secret, host_secret)):
             guest.connect_path(cluster, node, wrong_options, is_success=False)
-        guest.connect_path(cluster, node, options)
-        guest.connect_path(cluster, cluster.get_node("controller-2"),
-                           f"--dhchap-secret {host_secret}")
-        guest.wait_for_paths(2)
+        guest.run_command(f"nvme connect-all {TARGET_OPTIONS} --trsvcid {get_port(node)} --hostnqn "
+                          f"{HOST_NQN} {CONNECT_OPTIONS} --dhchap-secret {host_secret}")
+        guest.wait_for_paths(3)
 
         cluster.run_command("host", "rekey", "guest", "--output", "-")
         guest.wait_for_output("ls /sys/class/nvme", [])

@@ -6,7 +6,6 @@
 namespace symblock::nvme {
 namespace {
 
-constexpr uint32_t kFuaFlag = uint32_t{NVME_IO_FUA} << 16;
 constexpr uint16_t kMediaStatus = NVME_SCT_MEDIA << NVME_SCT_SHIFT;
 
 uint32_t get_sector_count(const Command& command) { return (command.dword12 & 0xffff) + 1; }

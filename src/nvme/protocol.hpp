@@ -102,6 +102,8 @@ struct DataDescriptor {
 
 inline constexpr uint8_t kCommandFuseMask = 0x03;
 
+inline constexpr uint32_t kFuaFlag = uint32_t{NVME_IO_FUA} << 16;  // In dword 12.
+
 struct Command {
   uint8_t opcode = 0;
   uint8_t flags = 0;

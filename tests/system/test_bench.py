@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import find_binary
+from harness.bench import run_observed_bench
 from harness.disk import Disk
 from performance.merge_parts import merge_reports
 
@@ -63,6 +64,22 @@ def test_saturation_history_passes_the_checker(cluster, scratch_directory, role)
     check = cluster.run_query("bench", "--check-history", history_path)
     assert check["violations"] == []
     assert check["operations"] > report["count"] > 0
+
+
+@pytest.mark.parametrize("workload", ["mixed", "vireo-durable"])
+def test_nvme_history_passes_the_checker_through_a_crash(start_cluster, scratch_directory,
+                                                         workload):
+    cluster = start_cluster(nvme="true")
+    history_path = scratch_directory / "history"
+    report = run_observed_bench(
+        cluster, ["--workload", workload, *SHORT_RUN[:-2], "--duration", 3, "--read-back",
+                  "--history", history_path, "--nvme", "127.0.0.1"],
+        lambda window: cluster.kill_nodes("controller-2"))
+    # The requests of the broken path fail.
+    check = cluster.run_query("bench", "--check-history", history_path, "--allow-errors")
+    assert check["violations"] == []
+    assert check["operations"] > report["count"] > 0
+    assert cluster.run_query("host", "list") == []
 
 
 @pytest.mark.parametrize("role", [None, "agent"])

@@ -134,6 +134,11 @@ void add_bench_options(CLI::App& command, BenchOptions& options) {
       ->type_name("URI")
       ->excludes("--log-volume");
   command
+      .add_option("--nvme", options.nvme_address,
+                  "Use NVMe/TCP instead of the library, from this address of this machine")
+      ->type_name("ADDRESS")
+      ->excludes("--log-volume", "--nbd");
+  command
       .add_option("--timeout", options.timeout_seconds,
                   "Longest wait for a response outside the traffic (default: 60)")
       ->type_name("SECONDS")

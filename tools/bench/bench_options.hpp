@@ -31,6 +31,7 @@ struct BenchOptions {
   double timeout_seconds = 60;
   uint32_t queue_depth = 4096;
   std::vector<std::string> nbd_uris;
+  std::string nvme_address;
   std::string history_path;
   std::string keep_path;
   std::string progress_format = "text";

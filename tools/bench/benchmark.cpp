@@ -175,6 +175,7 @@ Result<void> Benchmark::check_open_file_limit(size_t volume_count, bool has_bulk
   for (const auto& [id, node] : *admin_.get_store().get_map()->nodes) {
     if (node.role == NodeRole::kController) shard_count += node.shard_count;
   }
+  if (!options_.nvme_address.empty()) return {};
   const bool uses_nbd = !options_.nbd_uris.empty();
   const uint64_t connection_count = uses_nbd
                                         ? uint64_t{thread_count_} * volume_count
@@ -237,7 +238,32 @@ Result<void> Benchmark::delete_volumes() {
                     volume_names_.front(), volume_names_.back(), reply.error().message);
 }
 
+Result<std::vector<std::unique_ptr<Transport>>> Benchmark::create_nvme_transports() {
+  const auto granted =
+      admin_
+          .send_request({.operation = AdminOperation::kCreateHost,
+                         .host_name = run_name_,
+                         .nvme = {"nqn.2014-08.org.example:" + run_name_, {options_.nvme_address}}})
+          .and_then([&](const AdminReply&) {
+            return admin_.send_request({.operation = AdminOperation::kGrantVolumes,
+                                        .names = volume_names_,
+                                        .host_name = run_name_});
+          });
+  if (!granted) return tl::unexpected(granted.error());
+  const MapPointer map = admin_.get_store().get_map();
+  const Result<const Host*> host = get_host(*map, run_name_);
+  std::vector<std::unique_ptr<Transport>> transports;
+  while (transports.size() < thread_count_) {
+    auto transport =
+        host.and_then([&](const Host* own) { return create_nvme_transport(*map, *own); });
+    if (!transport) return tl::unexpected(transport.error());
+    transports.push_back(std::move(*transport));
+  }
+  return transports;
+}
+
 Result<std::vector<std::unique_ptr<Transport>>> Benchmark::create_transports() {
+  if (!options_.nvme_address.empty()) return create_nvme_transports();
   const bool uses_nbd = !options_.nbd_uris.empty();
   std::vector<SessionId> session_ids(host_count_);
   if (!uses_nbd) {
@@ -278,9 +304,11 @@ Result<void> Benchmark::drive_load(Verifier& verifier, const Stages& stages) {
   });
   if (has_history) result = combine_results(result, history_writer.close());
   if (!options_.nbd_uris.empty()) return result;
-  return combine_results(
-      result, admin_.send_request({.operation = AdminOperation::kCloseSessions, .name = run_name_})
-                  .map(ignore_reply));
+  const AdminRequest cleanup =
+      admin_.get_store().get_map()->find_host(run_name_) != nullptr
+          ? AdminRequest{.operation = AdminOperation::kDeleteHost, .host_name = run_name_}
+          : AdminRequest{.operation = AdminOperation::kCloseSessions, .name = run_name_};
+  return combine_results(result, admin_.send_request(cleanup).map(ignore_reply));
 }
 
 Result<void> Benchmark::check_answers() const {

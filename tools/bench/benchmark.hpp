@@ -28,6 +28,7 @@ class Benchmark {
   Result<VolumeId> find_log_volume(const Workload& workload);
   Result<void> delete_volumes();
   Result<std::vector<std::unique_ptr<Transport>>> create_transports();
+  Result<std::vector<std::unique_ptr<Transport>>> create_nvme_transports();
   // Opens the sessions and the history, runs `stages`, and closes both.
   Result<void> drive_load(Verifier& verifier, const Stages& stages);
   Result<void> run_workload_stages(LoadDriver& driver, const Workload& workload);

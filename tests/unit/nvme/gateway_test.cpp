@@ -13,7 +13,6 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr uint64_t kGatewayVolumeSize = 1 << 30;
-constexpr uint32_t kFua = uint32_t{NVME_IO_FUA} << 16;
 
 uint64_t count_requests(const LatencyCounters& counters) {
   return std::accumulate(counters.bucket_counts.begin(), counters.bucket_counts.end(), uint64_t{0});
@@ -91,7 +90,7 @@ TEST_F(NvmeGateway, WritesReadsAndDeallocatesWithAndWithoutDigests) {
 
 TEST_F(NvmeGateway, PassesOnFlushesAndFua) {
   HostQueue& queue = connect_path().io;
-  for (const uint32_t flag : {kFua, 0U}) {
+  for (const uint32_t flag : {kFuaFlag, 0U}) {
     for (Command command : {make_capsule_write(kFirstId, 0, kBlockSize),
                             make_transfer(nvme_cmd_write_zeroes, kFirstId, 0, kBlockSize)}) {
       command.dword12 |= flag;

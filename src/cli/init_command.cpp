@@ -141,6 +141,7 @@ void add_init_command(CLI::App& root, CommandOptions& client) {
       ->type_name("NAME=SIZE");
   add_machine_option(command, "--etcd", "Machines with an etcd member (default: 3 of the above)",
                      {&request.etcd_machines});
+  command.add_flag("--nvme", request.serves_nvme, "Serve NVMe/TCP on the new controllers");
   add_size_options(command, request,
                    {.shard_count = "default: 4",
                     .cache_size = "required for a new cluster",

@@ -14,6 +14,7 @@ namespace {
 
 // 300 ports apart, for up to 256 shards. etcd's own defaults would collide with Debian's service.
 constexpr uint16_t kControllerPort = 7000;
+constexpr uint16_t kNvmePort = 4420;
 constexpr uint16_t kPoolPort = 7300;
 constexpr uint16_t kEtcdClientPort = 7600;
 constexpr uint16_t kEtcdPeerPort = 7601;
@@ -74,6 +75,11 @@ Result<void> add_controllers(const DeploymentRequest& request, ClusterConfig& co
                                              defaults.name.empty() ? nullptr : &defaults);
     config.controllers.push_back({node, request.cache_size.value_or(defaults.cache_size),
                                   get_default_cache_path(config.cluster_id, node.name)});
+    if (defaults.nvme || request.serves_nvme) {
+      const NvmeConfig model = defaults.nvme.value_or(NvmeConfig{.endpoint = {.port = kNvmePort}});
+      config.controllers.back().nvme = {.endpoint = {machine.address, model.endpoint.port},
+                                        .thread_count = model.thread_count};
+    }
   }
   return {};
 }

@@ -36,6 +36,7 @@ struct DeploymentRequest : SizeSettings {
   std::vector<Machine> pool_machines;
   std::vector<Machine> etcd_machines;
   std::vector<PoolDisk> pool_disks;
+  bool serves_nvme = false;  // Otherwise a controller does so only if the last one does.
 };
 
 // Appends the requested entries to `config` and validates it. If `config` has no etcd members, it

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "base/test_hooks.hpp"
@@ -21,10 +22,28 @@ Target::Target(Reactor& reactor, TargetOptions options)
       batch_hook_(reactor.add_batch_hook([this] { enable_controllers(); })) {}
 
 void Target::accept_connection(std::unique_ptr<Connection> connection) {
-  if (unconnected_count_ >= options_.max_unconnected_count) return;
-  ++unconnected_count_;
-  queues_.emplace_back(std::move(connection), static_cast<Queue::Handler&>(*this)).close_time =
+  if (new_queues_.size() >= options_.max_unconnected_count) promote_new_queues();
+  if (new_queues_.size() >= options_.max_unconnected_count) {
+    // A client that floods the port displaces only its own connections.
+    std::map<std::string_view, size_t> counts;
+    for (const QueueEntry& entry : new_queues_) ++counts[entry.queue.get_remote_address()];
+    new_queues_.erase(std::ranges::max_element(new_queues_, {}, [&](const QueueEntry& entry) {
+      return counts[entry.queue.get_remote_address()];
+    }));
+  }
+  new_queues_.emplace_back(std::move(connection), static_cast<Queue::Handler&>(*this)).close_time =
       reactor_.get_time() + options_.connect_timeout;
+}
+
+void Target::promote_new_queues() {
+  for (auto next = new_queues_.begin(); next != new_queues_.end();) {
+    const auto entry = next++;
+    if (entry->queue.get_controller_id()) {
+      queues_.splice(queues_.end(), new_queues_, entry);
+    } else if (!entry->queue.is_open() || reactor_.get_time() >= entry->close_time) {
+      new_queues_.erase(entry);
+    }
+  }
 }
 
 void Target::report_warning(const std::string& message) {
@@ -214,6 +233,7 @@ void Target::check_timeouts() {
     check_association_timeouts(next++->second);
   }
   const Timestamp now = reactor_.get_time();
+  promote_new_queues();
   uint32_t terminated_count = 0;
   std::erase_if(queues_, [&](QueueEntry& entry) {
     Queue& queue = entry.queue;
@@ -228,7 +248,6 @@ void Target::check_timeouts() {
       return false;
     }
     queue.close();
-    if (!queue.get_controller_id()) --unconnected_count_;
     return true;
   });
 }

@@ -89,6 +89,8 @@ class Target final : private Queue::Handler {
   void accept_queue(AssociationEntry& entry, Queue& queue, const Command& command);
   uint16_t allocate_controller_id();
 
+  // Moves the new queues that have connected, and drops those that have closed or expired.
+  void promote_new_queues();
   // Returns null if the queue is in no association.
   AssociationEntry* find_association(const Queue& queue);
   void authenticate_queue(AssociationEntry& entry, Queue& queue, const Command& command,
@@ -104,11 +106,11 @@ class Target final : private Queue::Handler {
 
   Reactor& reactor_;
   const TargetOptions options_;
-  std::list<QueueEntry> queues_;
+  std::list<QueueEntry> new_queues_;                   // Oldest first.
+  std::list<QueueEntry> queues_;                       // Each has joined an association.
   std::map<uint16_t, AssociationEntry> associations_;  // By controller ID.
   std::map<uint16_t, PendingEnable> pending_enables_;  // By controller ID.
   uint16_t next_controller_index_ = 0;
-  uint32_t unconnected_count_ = 0;
   uint32_t warning_count_ = 0;  // In the current interval of the limiter.
   LogLimiter warning_limiter_;
   std::unique_ptr<Registration> timer_;

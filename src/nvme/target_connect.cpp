@@ -38,10 +38,8 @@ std::optional<Response> Target::connect_queue(Queue& queue, const Command& comma
   const uint32_t depth = get_queue_depth(command);
   if (depth < 2 || depth > kMaxQueueDepth) return reject_parameter(kQueueSizeOffset);
   const auto connect_data = load_value<nvmf_connect_data>(data.data());
-  auto error = get_queue_id(command) == 0 ? connect_admin_queue(queue, command, connect_data)
-                                          : connect_io_queue(queue, command, connect_data);
-  if (!error) --unconnected_count_;
-  return error;
+  return get_queue_id(command) == 0 ? connect_admin_queue(queue, command, connect_data)
+                                    : connect_io_queue(queue, command, connect_data);
 }
 
 std::optional<Response> Target::connect_admin_queue(Queue& queue, const Command& command,

@@ -117,6 +117,13 @@ def test_an_added_machine_inherits_metrics_listen(deployment, edited_line, expec
     assert read_cluster_file(deployment)["controller"][3].get("metrics_listen") == expected_endpoint
 
 
+def test_an_added_controller_serves_nvme_if_the_last_one_does(deployment):
+    run_init(deployment, *SIZES, *MACHINES, "--nvme")
+    run_init(deployment, "--update", "--storage", "d=10.0.0.4")
+    assert [node["nvme_listen"] for node in read_cluster_file(deployment)["controller"]] == [
+        f"10.0.0.{number}:4420" for number in range(1, 5)]
+
+
 @pytest.mark.parametrize("cache_size, slice_count", [("64G", 4096), ("96G", 8192), ("512G", 32768),
                                                      ("1T", 32768)])
 def test_the_default_slice_count_follows_the_cache_size(deployment, cache_size, slice_count):

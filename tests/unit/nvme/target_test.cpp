@@ -215,6 +215,20 @@ TEST_F(NvmeTarget, LimitsTheConnectionsWithoutAConnectCommand) {
   enable_controller();
 }
 
+TEST_F(NvmeTarget, AFloodDisplacesNoOtherAddress) {
+  HostQueue& queue = open_queue();
+  simulation::Process flood_process(world, "flood");
+  Reactor& flood_reactor = flood_process.add_reactor();
+  std::list<HostQueue> flood;
+  for (int index = 0; index < 100; ++index) {
+    flood.emplace_back(world, flood_reactor, Endpoint{"target", 4420}, kTestClusterId);
+  }
+  world.run_for(seconds(1));
+  EXPECT_EQ(std::ranges::count(flood, false, &HostQueue::is_closed), 7);
+  enable_controller();
+  EXPECT_EQ(queue.connect({}).status, 0);
+}
+
 TEST_F(NvmeTarget, AMalformedPduEndsOnlyItsAssociation) {
   HostQueue& other_queue = enable_controller({.host_nqn = "other"});
   for (const ByteVector& pdu : {encode_pdu(PduType::kInitializeRequest, InitializeHeader()),

@@ -133,6 +133,43 @@ def test_flush_covers_writes_that_a_former_home_acknowledged(cluster, event):
     assert_durable(cluster, {"disk": data})
 
 
+def commit_until_partial_flush(cluster, disk, data):
+    """Returns once a flush completes while a controller without a copy of block 0 is paused."""
+    location = cluster.locate_offset("disk", 0)
+    name = min({*cluster.get_node_names("controller")} - {location["home"], *location["mirrors"]})
+
+    def try_partial_flush():
+        for _ in range(10):
+            data[:BLOCK_SIZE] = os.urandom(BLOCK_SIZE)
+            disk.write(data[:BLOCK_SIZE])
+            flush_disk(disk)
+        with cluster.pause_node(name):
+            is_complete = disk.poll_request(cookie := disk.handle.aio_flush(), 0.15)
+        if not is_complete:
+            disk.wait_for_request(cookie)
+        return is_complete
+
+    wait_until(try_partial_flush, "a flush that needs only the written home and its mirror")
+
+
+@pytest.mark.parametrize("event", ["second-writer", "takeover"])
+def test_flush_of_a_sole_writer_covers_every_write(cluster, event):
+    disk, data = create_dirty_volume(cluster, "disk")
+    commit_until_partial_flush(cluster, disk, data)
+    writer = open_disk(cluster, "disk", "controller-1") if event == "second-writer" else disk
+    for offset in range(MIB - 512, VOLUME_SIZE - MIB, MIB):
+        data[offset:offset + BLOCK_SIZE] = block = os.urandom(BLOCK_SIZE)
+        writer.write(block, offset)
+    if event == "takeover":
+        cluster.destroy_nodes(cluster.locate_offset("disk", MIB)["home"])
+    else:
+        writer.handle.shutdown()
+    flush_disk(disk)
+    disk.handle.shutdown()
+    cluster.wait_for_health()
+    assert_durable(cluster, {"disk": data})
+
+
 def test_only_a_battery_backed_volume_flushes_without_the_pool(cluster):
     default_disk, _ = create_dirty_volume(cluster, "default")
     disk, data = create_dirty_volume(cluster, "disk", policy="battery-backed")

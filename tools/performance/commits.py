@@ -27,7 +27,8 @@ def run_commits(cluster: Cluster, arguments: argparse.Namespace, volume_count: i
 def main() -> None:
     parser = create_parser(__doc__)
     parser.add_argument("--volumes", type=int, nargs="*", default=[1, 128])
-    parser.add_argument("--warmup", type=int, default=4, help="in seconds")
+    parser.add_argument("--warmup", type=int, default=7,
+                        help="in seconds; a host becomes a sole writer 5 s after the prefill")
     parser.add_argument("--duration", type=int, default=3, help="per volume count, in seconds")
     arguments = parser.parse_args()
     with start_cluster(arguments) as cluster:

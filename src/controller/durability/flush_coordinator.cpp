@@ -18,6 +18,13 @@ namespace {
 constexpr uint16_t kValidFlushFlags =
     kIoFua | kIoNeedsCredit | kIoNeedsConnectionCredit | kIoHasBacklog | kIoBarrier;
 
+KeyRanges get_first_block_range(VolumeId volume_id) {
+  const RoutingKey key = get_routing_key(volume_id, 0);
+  return {{key, key}};
+}
+
+}  // namespace
+
 std::optional<FlushListing> decode_flush_listing(VolumeId volume_id, ByteSpan payload) {
   const auto header = consume_value<FlushListingHeader>(payload);
   if (!header || payload.size() > kMaxFlushedExtentCount * sizeof(uint64_t)) return std::nullopt;
@@ -29,13 +36,6 @@ std::optional<FlushListing> decode_flush_listing(VolumeId volume_id, ByteSpan pa
   }
   return payload.empty() ? std::optional(std::move(listing)) : std::nullopt;
 }
-
-KeyRanges get_first_block_range(VolumeId volume_id) {
-  const RoutingKey key = get_routing_key(volume_id, 0);
-  return {{key, key}};
-}
-
-}  // namespace
 
 FlushCoordinator::FlushCoordinator(ShardContext& context)
     : context_(context),

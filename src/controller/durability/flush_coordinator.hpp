@@ -22,6 +22,9 @@ struct FlushListing {
   KeyRanges ranges;
 };
 
+// Returns nothing if `payload` is empty or malformed.
+std::optional<FlushListing> decode_flush_listing(VolumeId volume_id, ByteSpan payload);
+
 struct FlushRequest {
   ReplyTarget reply;
   SessionId session_id = 0;

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/test_hooks.hpp"
+#include "controller/durability/flush_coordinator.hpp"
 #include "map/sole_writers.hpp"
 #include "simulation/cluster/slice_moves.hpp"
 #include "simulation/scenarios/hot_range.hpp"
@@ -95,6 +96,21 @@ TEST(SoleWriter, FlushAsksOnlyOneHomeAndItsMirror) {
     options.controller_count = controller_count;
     run_scenario("flush_destages", script, options);
   }
+}
+
+TEST(SoleWriter, MalformedListingIsRejected) {
+  const auto encode_listing = [](const std::vector<uint64_t>& extents, size_t extra_size = 0) {
+    ByteVector payload(sizeof(FlushListingHeader));
+    for (const uint64_t extent : extents) append_value(payload, extent);
+    payload.resize(payload.size() + extra_size);
+    return payload;
+  };
+  const std::vector<uint64_t> extents(kMaxFlushedExtentCount, kMaxVolumeSize / kExtentSize - 1);
+  EXPECT_EQ(decode_flush_listing(1, encode_listing(extents))->ranges.size(), extents.size());
+  EXPECT_FALSE(decode_flush_listing(1, encode_listing(extents, sizeof(uint64_t))));
+  EXPECT_FALSE(decode_flush_listing(1, encode_listing({extents.front() + 1})));
+  EXPECT_FALSE(decode_flush_listing(1, encode_listing({1}, 1)));
+  EXPECT_FALSE(decode_flush_listing(1, ByteVector(1)));
 }
 
 TEST(SoleWriter, FlushWithFuaIsFull) {

@@ -29,6 +29,11 @@ extern "C" {
  * completes, as if a flush covered it. */
 #define SYMBLOCK_WRITE_FUA 0x1U
 
+/* The snapshot is on two disks. As a flag of symblock_create_snapshots: wait until it is. */
+#define SYMBLOCK_SNAPSHOT_DURABLE 0x1U
+/* An administrator has protected the snapshot from deletion. */
+#define SYMBLOCK_SNAPSHOT_HELD 0x2U
+
 typedef struct symblock_cluster symblock_cluster;
 typedef struct symblock_volume symblock_volume;
 typedef struct symblock_queue symblock_queue;
@@ -40,11 +45,18 @@ typedef struct symblock_error {
 
 typedef struct symblock_completion {
   void* user_data;
-  /* 0, or -ENODEV (volume deleted), -ESHUTDOWN (session closed), -EACCES (no grant, or a write
+  /* 0, or -ENODEV (deleted), -ESHUTDOWN (session closed), -EACCES (no grant, or a write
    * whose handle and queue both predate the grant), -ENOSPC, -EIO, or -EMFILE or -ENFILE (the
    * queue has had no connection for 10 s, for lack of descriptors; a write was not sent). */
   int result;
 } symblock_completion;
+
+typedef struct symblock_snapshot_info {
+  char name[64];          /* Without the volume's name and the '@'. */
+  uint64_t size;          /* The volume's size at the time, in bytes. */
+  uint64_t creation_time; /* In nanoseconds since the Unix epoch, by its creator's clock. */
+  uint32_t flags;         /* SYMBLOCK_SNAPSHOT_DURABLE and SYMBLOCK_SNAPSHOT_HELD. */
+} symblock_snapshot_info;
 
 /* Returns the library's version, such as "0.1.0". */
 SYMBLOCK_API const char* symblock_get_version(void);
@@ -61,13 +73,32 @@ SYMBLOCK_API void symblock_close_cluster(symblock_cluster* cluster);
 /* Fails with -ENOENT if there is no volume `name`, and with -EACCES if the client file is a host's
  * that has no such grant. The handle follows the volume through renames, and never refers to a
  * later volume of the same name. Once an operator accepts a loss of the volume's data, requests
- * through older handles fail with -EIO. Fails with -EBUSY while the volume is being deleted. */
+ * through older handles fail with -EIO. Fails with -EBUSY while the volume is being deleted.
+ *
+ * VOLUME@NAME opens a snapshot, and first waits until it is durable. Writes, trims and flushes
+ * through its handle are refused with -EROFS. */
 SYMBLOCK_API int symblock_open_volume(symblock_cluster* cluster, const char* name,
                                       symblock_volume** volume, symblock_error* error);
 /* Asks the cluster for the current size in bytes. Requests may use the new range afterward. */
 SYMBLOCK_API int symblock_get_volume_size(symblock_volume* volume, uint64_t* size,
                                           symblock_error* error);
 SYMBLOCK_API void symblock_close_volume(symblock_volume* volume);
+
+/* Each of the `count` names is VOLUME@NAME, and each call changes all snapshots or none.
+ *
+ * The new snapshots share one instant during the call. `flags` is 0 or SYMBLOCK_SNAPSHOT_DURABLE.
+ * Fails with -EEXIST, with -ENOSPC at a limit, or with -EACCES if a host's grant is read-only or
+ * lacks --snapshots. After -ETIMEDOUT the snapshots may exist, and after -ECANCELED some may. */
+SYMBLOCK_API int symblock_create_snapshots(symblock_cluster* cluster, const char* const* names,
+                                           size_t count, uint32_t flags, symblock_error* error);
+/* Needs an administrator's client file. Fails with -EBUSY if a snapshot is open, with -EAGAIN if
+ * that is unknown, or with -ETXTBSY if one is held. */
+SYMBLOCK_API int symblock_delete_snapshots(symblock_cluster* cluster, const char* const* names,
+                                           size_t count, symblock_error* error);
+/* Describes up to `capacity` snapshots of the volume, oldest first. Returns how many it has, which
+ * is at most 256 and may exceed `capacity`. */
+SYMBLOCK_API int symblock_list_snapshots(symblock_volume* volume, symblock_snapshot_info* infos,
+                                         size_t capacity, symblock_error* error);
 
 /* Opens a queue with its own session and connections. It holds up to `depth` requests (1 to 65536),
  * each from its submission until symblock_poll_completions has returned it. */

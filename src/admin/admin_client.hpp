@@ -14,6 +14,9 @@
 
 namespace symblock {
 
+// The longest wait for a reply. Longer than an etcd election.
+inline constexpr Duration kAdminTimeout = std::chrono::seconds(10);
+
 struct AdminClientOptions {
   // Control endpoints of controllers, tried in turn with those that the map lists as up.
   std::vector<Endpoint> endpoints;

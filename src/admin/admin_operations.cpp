@@ -1,5 +1,7 @@
 #include "admin/admin_operations.hpp"
 
+#include <cerrno>
+
 namespace symblock {
 
 AdminOperationTraits get_operation_traits(AdminOperation operation) {
@@ -56,6 +58,11 @@ AdminOperationTraits get_operation_traits(AdminOperation operation) {
   // clang-format on
   // NOLINTEND(bugprone-branch-clone)
   return {};
+}
+
+tl::unexpected<Error> make_administrator_error(std::string_view host_name) {
+  return make_error(
+      EPERM, "the command needs an administrator's client file, not that of host {:?}", host_name);
 }
 
 bool needs_fencing(const AdminRequest& request) {

@@ -33,6 +33,9 @@ struct AdminOperationTraits {
 // An unknown operation has the defaults.
 [[nodiscard]] AdminOperationTraits get_operation_traits(AdminOperation operation);
 
+// The refusal of an AdminSender::kAdministrator operation.
+[[nodiscard]] tl::unexpected<Error> make_administrator_error(std::string_view host_name);
+
 // Fencing::kAwaited, unless the arguments of `request` waive it or forbid no write.
 [[nodiscard]] bool needs_fencing(const AdminRequest& request);
 

@@ -9,11 +9,12 @@
 #include "base/resource_shortage.hpp"
 #include "c_api/cluster_handle.hpp"
 #include "c_api/request_queue.hpp"
-#include "map/volume_access.hpp"
+#include "map/snapshot_table.hpp"
 #include "symblock/symblock.h"
 
 static_assert(SYMBLOCK_SECTOR_SIZE == symblock::kSectorSize);
 static_assert(SYMBLOCK_MAX_REQUEST_SIZE == symblock::kMaxRequestSize);
+static_assert(sizeof(symblock_snapshot_info::name) > symblock::kMaxSnapshotNameSize);
 
 struct symblock_cluster {
   std::unique_ptr<symblock::ClusterHandle> handle;
@@ -24,6 +25,7 @@ struct symblock_volume {
   symblock::VolumeId id = 0;
   std::atomic<uint64_t> size;
   symblock::OpenVolumePointer open_volume;
+  symblock::MapVersion cut_version = 0;  // Of a snapshot.
 };
 
 struct symblock_queue {
@@ -77,6 +79,7 @@ int run_request(symblock_queue* queue, const symblock_volume* volume, BlockReque
     }
     request.volume = {volume->id, volume->size.load(std::memory_order_relaxed),
                       volume->open_volume->open_version};
+    request.volume.cut_version = volume->cut_version;
     request.volume.handle_id = reinterpret_cast<uintptr_t>(volume);
     return user_data ? requests.submit(request, *user_data) : requests.execute(request);
   });
@@ -88,6 +91,60 @@ BlockRequest make_request(RequestType type, uint64_t offset, uint64_t length, co
           .offset = offset,
           .length = length,
           .buffer = static_cast<std::byte*>(const_cast<void*>(buffer))};
+}
+
+Result<symblock_volume*> open_handle(ClusterHandle& cluster, const ClusterMap& map,
+                                     std::string_view name) {
+  const VolumeView view(map, cluster.get_identity().get_host_name());
+  if (!is_snapshot_name(name)) {
+    return view.get_volume(name).map([&](const Volume* volume) {
+      return new symblock_volume{
+          &cluster, volume->id, volume->size,
+          cluster.get_open_volume_reporter().add_open_volume(volume->id, map.version)};
+    });
+  }
+  return get_readable_snapshot(view, name).and_then([&](const VolumeSnapshot& entry) {
+    return cluster.open_snapshot(map, entry).map([&](OpenVolumePointer open_volume) {
+      return new symblock_volume{&cluster, entry.volume->id, entry.get_size(),
+                                 std::move(open_volume), entry.get_cut_version()};
+    });
+  });
+}
+
+// Fails with ENODEV if the handle's volume or snapshot is deleted.
+Result<const Volume*> get_handle_volume(const ClusterMap& map, const symblock_volume& handle) {
+  const Volume* volume = map.find_volume(handle.id);
+  if (volume == nullptr) return make_error(ENODEV, "volume {} was deleted", handle.id);
+  if (handle.cut_version != 0 && find_cut(map.get_cuts(handle.id), handle.cut_version) == nullptr) {
+    return make_error(ENODEV, "the snapshot of volume '{}' was deleted", volume->name);
+  }
+  return volume;
+}
+
+Result<std::vector<std::string>> copy_snapshot_names(const char* const* names, size_t count) {
+  const std::span pointers(names, count);
+  if (count == 0) return make_error(EINVAL, "count is 0");
+  if (const auto name = std::ranges::find(pointers, nullptr); name != pointers.end()) {
+    return make_error(EINVAL, "names[{}] is null", name - pointers.begin());
+  }
+  return std::vector<std::string>(pointers.begin(), pointers.end());
+}
+
+// Returns the number of the volume's snapshots, of which it describes those that fit.
+int describe_snapshots(const VolumeView& view, VolumeId id,
+                       std::span<symblock_snapshot_info> infos) {
+  size_t count = 0;
+  for (const VolumeSnapshot& entry : list_volume_snapshots(view)) {
+    if (entry.volume->id != id || !is_closed(*entry.snapshot) || count++ >= infos.size()) continue;
+    const bool is_durable = is_snapshot_durable(view.get_map(), id, entry.get_cut_version());
+    symblock_snapshot_info& info = infos[count - 1];
+    info = {.size = entry.get_size(),
+            .creation_time = entry.snapshot->creation_time,
+            .flags = (is_durable ? SYMBLOCK_SNAPSHOT_DURABLE : 0) |
+                     (entry.is_held() ? SYMBLOCK_SNAPSHOT_HELD : 0)};
+    entry.snapshot->name.copy(info.name, kMaxSnapshotNameSize);
+  }
+  return static_cast<int>(count);
 }
 
 }  // namespace
@@ -121,11 +178,8 @@ int symblock_open_volume(symblock_cluster* cluster, const char* name, symblock_v
                          symblock_error* error) {
   return run_checked(error, {{cluster, "cluster"}, {name, "name"}, {volume, "volume"}}, [&] {
     return cluster->handle->fetch_map().and_then([&](const MapPointer& map) {
-      const symblock::VolumeView view(*map, cluster->handle->get_identity().get_host_name());
-      return view.get_volume(name).map([&](const symblock::Volume* entry) {
-        *volume = new symblock_volume{
-            cluster->handle.get(), entry->id, entry->size,
-            cluster->handle->get_open_volume_reporter().add_open_volume(entry->id, map->version)};
+      return symblock::open_handle(*cluster->handle, *map, name).map([&](symblock_volume* handle) {
+        *volume = handle;
       });
     });
   });
@@ -133,17 +187,57 @@ int symblock_open_volume(symblock_cluster* cluster, const char* name, symblock_v
 
 int symblock_get_volume_size(symblock_volume* volume, uint64_t* size, symblock_error* error) {
   return run_checked(error, {{volume, "volume"}, {size, "size"}}, [&] {
-    return volume->cluster->fetch_map().and_then([&](const MapPointer& map) -> Result<void> {
-      const symblock::Volume* entry = map->find_volume(volume->id);
-      if (entry == nullptr) return make_error(ENODEV, "volume {} was deleted", volume->id);
-      volume->size = entry->size;
-      *size = entry->size;
-      return {};
+    return volume->cluster->fetch_map().and_then([&](const MapPointer& map) {
+      return symblock::get_handle_volume(*map, *volume).map([&](const symblock::Volume* entry) {
+        if (volume->cut_version == 0) volume->size = entry->size;
+        *size = volume->size;
+      });
     });
   });
 }
 
 void symblock_close_volume(symblock_volume* volume) { delete volume; }
+
+int symblock_create_snapshots(symblock_cluster* cluster, const char* const* names, size_t count,
+                              uint32_t flags, symblock_error* error) {
+  return run_checked(error, {{cluster, "cluster"}, {names, "names"}}, [&]() -> Result<void> {
+    if ((flags & ~SYMBLOCK_SNAPSHOT_DURABLE) != 0) {
+      return make_error(EINVAL, "flags {:#x} has a bit other than SYMBLOCK_SNAPSHOT_DURABLE",
+                        flags);
+    }
+    return symblock::copy_snapshot_names(names, count).and_then([&](const auto& list) {
+      return cluster->handle->make_snapshot_client().create_snapshots(list, flags != 0);
+    });
+  });
+}
+
+int symblock_delete_snapshots(symblock_cluster* cluster, const char* const* names, size_t count,
+                              symblock_error* error) {
+  return run_checked(error, {{cluster, "cluster"}, {names, "names"}}, [&] {
+    return symblock::copy_snapshot_names(names, count).and_then([&](const auto& list) {
+      return cluster->handle->make_snapshot_client().delete_snapshots(list, false);
+    });
+  });
+}
+
+int symblock_list_snapshots(symblock_volume* volume, symblock_snapshot_info* infos, size_t capacity,
+                            symblock_error* error) {
+  int count = 0;
+  const int result = run_checked(error, {{volume, "volume"}}, [&]() -> Result<void> {
+    if (infos == nullptr && capacity != 0) return make_error(EINVAL, "infos is null");
+    return volume->cluster->fetch_map().and_then([&](const MapPointer& map) {
+      const symblock::VolumeView view(*map, volume->cluster->get_identity().get_host_name());
+      return symblock::get_handle_volume(*map, *volume)
+          .and_then([&](const symblock::Volume* entry) {
+            return get_snapshot_volume(view, entry->name, symblock::VolumeAccess::kReadOnly);
+          })
+          .map([&](const symblock::Volume* entry) {
+            count = symblock::describe_snapshots(view, entry->id, {infos, capacity});
+          });
+    });
+  });
+  return result != 0 ? result : count;
+}
 
 int symblock_open_queue(symblock_cluster* cluster, uint32_t depth, symblock_queue** queue,
                         symblock_error* error) {

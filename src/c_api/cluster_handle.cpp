@@ -6,11 +6,6 @@
 #include <utility>
 
 namespace symblock {
-namespace {
-
-constexpr Duration kAdminTimeout = std::chrono::seconds(10);
-
-}  // namespace
 
 Result<std::unique_ptr<ClusterHandle>> ClusterHandle::open(
     const std::filesystem::path& config_path) {
@@ -49,6 +44,26 @@ Result<MapPointer> ClusterHandle::fetch_map() {
       .map([this](const AdminReply& /*reply*/) { return store_.get_map(); });
 }
 
+SnapshotClient ClusterHandle::make_snapshot_client() {
+  return {std::bind_front(&ClusterHandle::send_request, this), store_,
+          std::string(identity_.get_host_name())};
+}
+
+Result<OpenVolumePointer> ClusterHandle::open_snapshot(const ClusterMap& map,
+                                                       const VolumeSnapshot& snapshot) {
+  const VolumeId id = snapshot.get_snapshot_volume_id();
+  OpenVolumePointer open_volume = open_volume_reporter_->add_open_volume(id, map.version);
+  // The periodic report would be too late for a deletion that follows at once.
+  return send_request({.operation = AdminOperation::kReportOpenVolumes,
+                       .ids = {id, id},
+                       .library_id = library_id_,
+                       .open_volumes = {*open_volume}})
+      .and_then([&](const AdminReply& /*reply*/) {
+        return make_snapshot_client().make_durable({&snapshot, 1});
+      })
+      .map([&] { return open_volume; });
+}
+
 Result<SessionId> ClusterHandle::open_session() {
   // The process ID keeps the name apart from the host agent's, which closes sessions by name.
   return send_request({.operation = AdminOperation::kOpenSessions,
@@ -63,11 +78,11 @@ Result<void> ClusterHandle::close_session(SessionId id) {
       .map([](const AdminReply& /*reply*/) {});
 }
 
-Result<AdminReply> ClusterHandle::send_request(AdminRequest request) {
+Result<AdminReply> ClusterHandle::send_request(AdminRequest request, Duration timeout) {
   const auto promise = std::make_shared<std::promise<Result<AdminReply>>>();
   auto future = promise->get_future();
-  thread_->get_reactor().post([this, promise, request = std::move(request)] {
-    admin_client_->submit(request, kAdminTimeout, [promise](Result<AdminReply> reply) {
+  thread_->get_reactor().post([this, promise, timeout, request = std::move(request)] {
+    admin_client_->submit(request, timeout, [promise](Result<AdminReply> reply) {
       promise->set_value(std::move(reply));
     });
   });

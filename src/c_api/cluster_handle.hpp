@@ -6,6 +6,7 @@
 
 #include "admin/admin_client.hpp"
 #include "admin/open_volume_reporter.hpp"
+#include "admin/snapshot_client.hpp"
 #include "config/client_config.hpp"
 #include "io/reactor_thread.hpp"
 #include "map/map_store.hpp"
@@ -21,6 +22,9 @@ class ClusterHandle {
 
   // Returns a map that includes every change that completed before the call.
   Result<MapPointer> fetch_map();
+  SnapshotClient make_snapshot_client();
+  // Reports a snapshot of `map` as open, and makes it durable.
+  Result<OpenVolumePointer> open_snapshot(const ClusterMap& map, const VolumeSnapshot& snapshot);
   Result<SessionId> open_session();
   // After a success, no write of the session can take effect any more.
   Result<void> close_session(SessionId id);
@@ -33,7 +37,7 @@ class ClusterHandle {
   }
 
  private:
-  Result<AdminReply> send_request(AdminRequest request);
+  Result<AdminReply> send_request(AdminRequest request, Duration timeout = kAdminTimeout);
 
   const Identity identity_;
   const std::vector<Endpoint> control_endpoints_;

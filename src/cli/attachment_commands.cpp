@@ -36,7 +36,7 @@ void add_detach_command(CLI::App& noun, CommandOptions& client) {
   CLI::App& command = add_client_command(
       noun, "detach", "Erase the marks of NBD clients that were interrupted and have been stopped",
       client, detach_clients);
-  command.add_flag("--deleted", *selects_deleted, "Select all deleted volumes")
+  command.add_flag("--deleted", *selects_deleted, "Select all deleted volumes and snapshots")
       ->excludes(
           command.add_option("NAME", *names, "The volumes, or the names that the clients used"));
 }

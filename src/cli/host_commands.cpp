@@ -21,7 +21,9 @@ namespace fs = std::filesystem;
 Json describe_host(const ClusterMap& map, const Host& host) {
   Json::array_t writable_names;
   Json::array_t read_only_names;
+  Json::array_t snapshot_names;
   for (const Grant& grant : host.grants) {
+    if (grant.allows_snapshots) snapshot_names.emplace_back(map.find_volume(grant.volume_id)->name);
     (grant.is_writable ? writable_names : read_only_names)
         .emplace_back(map.find_volume(grant.volume_id)->name);
   }
@@ -32,6 +34,7 @@ Json describe_host(const ClusterMap& map, const Host& host) {
            std::ranges::count(std::views::values(*map.sessions), host.id, &Session::host_id)},
           {"read_write_volumes", writable_names},
           {"read_only_volumes", read_only_names},
+          {"snapshot_volumes", snapshot_names},
           {"nqn", host.nvme.nqn.empty() ? Json() : Json(host.nvme.nqn)},
           {"nvme_addresses", host.nvme.addresses}};
 }
@@ -227,6 +230,8 @@ void add_grant_command(CLI::App& noun, CommandOptions& client) {
           "--shared", [&mode] { mode = GrantMode::kShared; },
           "Allow writes although other hosts can write too, as in a live migration")
       ->excludes(read_only);
+  command.add_flag("--snapshots", request.includes_snapshots,
+                   "Also allow reading the volumes' snapshots and, with writes, creating them");
 }
 
 }  // namespace

@@ -27,6 +27,7 @@ void add_commands(CLI::App& root, CommandOptions& client, char** arguments) {
   add_status_command(root, client);
   add_top_command(root, client);
   add_volume_commands(root, client);
+  add_snapshot_commands(root, client);
   add_host_commands(root, client);
   add_session_commands(root, client);
   add_controller_commands(root, client);

@@ -81,6 +81,8 @@ void add_delete_command(CLI::App& noun, CommandOptions& client) {
                    "Delete the volumes even if they hold data");
   command.add_flag("--detach", deletion.detaches,
                    "Delete the volumes even if they are attached, and erase their marks");
+  command.add_flag("--with-snapshots", deletion.includes_snapshots,
+                   "Delete the volumes' snapshots too");
 }
 
 void add_volume_show_command(CLI::App& noun, CommandOptions& client) {

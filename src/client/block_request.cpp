@@ -12,14 +12,15 @@ bool is_within(const BlockRequest& request, uint64_t volume_size) {
 }  // namespace
 
 Result<void> validate_request(const BlockRequest& request, const MapStore& store) {
+  const bool is_snapshot = request.volume.cut_version != 0;
+  if (is_snapshot && request.type != RequestType::kRead &&
+      request.type != RequestType::kQueryAllocation) {
+    return make_error(EROFS, "a snapshot is read-only");
+  }
   if (request.type == RequestType::kFlush) {
     if (request.offset == 0 && request.length == 0) return {};
     return make_error(EINVAL, "a flush has offset {} and length {} instead of 0", request.offset,
                       request.length);
-  }
-  const bool is_snapshot = request.volume.cut_version != 0;
-  if (is_snapshot && (request.type == RequestType::kWrite || request.type == RequestType::kTrim)) {
-    return make_error(EROFS, "a snapshot is read-only");
   }
   if (request.offset % kSectorSize != 0) {
     return make_error(EINVAL, "offset {} is not a multiple of {}", request.offset, kSectorSize);

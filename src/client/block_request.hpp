@@ -90,7 +90,7 @@ struct BlockRequest {
 };
 
 // Fails with EINVAL for a bad alignment or length, ERANGE past the end of the volume, EROFS for a
-// write or a trim of a snapshot, or ENODEV. Thread-safe.
+// write, a trim or a flush of a snapshot, or ENODEV. Thread-safe.
 Result<void> validate_request(const BlockRequest& request, const MapStore& store);
 
 // Returns a static, null-terminated description of an error of handle_completion.

@@ -313,7 +313,8 @@ class Client::Implementation final : private RouterHandler, private CompletionHa
     const Grant* grant = host->find_grant(volume_id);
     const MapVersion open_version =
         std::max(operation.request->volume.open_version, get_opening_version(session->id));
-    if (grant != nullptr && (!operation.is_mutation() || grant->allows_writes(open_version))) {
+    if (grant != nullptr && (!operation.is_mutation() || grant->allows_writes(open_version)) &&
+        (operation.request->volume.cut_version == 0 || grant->allows_snapshots)) {
       return router_.retry(operation);
     }
     finish_operation(operation, map->find_volume(volume_id) == nullptr ? ENODEV : EACCES);

@@ -22,9 +22,7 @@ Result<void> HostRequestFilter::admit_request(const ClusterMap& map, const Ident
                                               AdminRequest& request) {
   const AdminOperation operation = request.operation;
   if (get_operation_traits(operation).sender != AdminSender::kAnyHost) {
-    return make_error(EPERM,
-                      "the command needs an administrator's client file, not that of host {:?}",
-                      host.name);
+    return make_administrator_error(host.name);
   }
   if (operation == AdminOperation::kReportOpenVolumes) {
     request.host_name = host.name;

@@ -17,6 +17,19 @@ void record_oldest_version(std::map<Key, MapVersion>& versions, const Key& key,
   oldest = std::min(oldest, version);
 }
 
+// `id` is that of a volume or of a snapshot.
+bool is_accessible(const VolumeView& view, VolumeId id) {
+  const VolumeId volume_id = get_base_volume_id(id);
+  return (id == volume_id ? view.get_access(id) : view.get_snapshot_access(volume_id)) !=
+         VolumeAccess::kNone;
+}
+
+bool is_existing(const ClusterMap& map, VolumeId id) {
+  const auto cut_version = static_cast<MapVersion>(id >> kVolumeIdBits);
+  return cut_version == 0 ? map.find_volume(id) != nullptr
+                          : find_cut(map.get_cuts(get_base_volume_id(id)), cut_version) != nullptr;
+}
+
 bool have_same_controllers(const ClusterMap& left, const ClusterMap& right) {
   return left.nodes == right.nodes ||
          std::ranges::equal(left.list_up_nodes(NodeRole::kController),
@@ -40,7 +53,8 @@ void OpenVolumeTable::record_report(ChannelId channel_id, const ClusterMap& map,
                  versions.upper_bound(request.ids.back()));
   const VolumeView view(map, report.host_name);
   for (const auto& [volume_id, open_version] : request.open_volumes) {
-    if (view.get_access(volume_id) == VolumeAccess::kNone) continue;
+    const bool is_snapshot = volume_id != get_base_volume_id(volume_id);
+    if (!is_accessible(view, volume_id) || (is_snapshot && !is_existing(map, volume_id))) continue;
     record_oldest_version(versions, volume_id, open_version);
   }
 }
@@ -77,10 +91,7 @@ OpenVolumePage OpenVolumeTable::list_open_volumes(const ClusterMap& map, Timesta
     for (; entry != report.open_versions.end(); ++entry) {
       const KeyView key(entry->first, name);
       if (page.has_more && key > versions.rbegin()->first) break;
-      if (map.find_volume(key.first) == nullptr ||
-          view.get_access(key.first) == VolumeAccess::kNone) {
-        continue;
-      }
+      if (!is_existing(map, key.first) || !is_accessible(view, key.first)) continue;
       // A silent host must not delay the acceptance of a loss, which fails its handle anyway.
       record_oldest_version(versions, key,
                             is_current ? entry->second : std::numeric_limits<MapVersion>::max());

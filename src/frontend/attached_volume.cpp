@@ -7,6 +7,7 @@
 #include "frontend/export_lookup.hpp"
 #include "map/map_check.hpp"
 #include "map/pinned_name.hpp"
+#include "map/snapshot_table.hpp"
 
 namespace symblock {
 namespace {
@@ -24,20 +25,48 @@ AttachedVolume::AttachedVolume(ClusterAccess& cluster, RequestMetrics& metrics, 
       target_(std::move(target)),
       attachment_id_(session_.attachments.record_open({.volume_id = target_.volume.id,
                                                        .export_name = target_.export_name,
-                                                       .is_writable = target_.is_writable})),
+                                                       .is_writable = target_.is_writable,
+                                                       .cut_version = target_.volume.cut_version})),
       is_pinned_(is_pinned_name(target_.export_name)),
       ping_deadline_(session_.context.reactor.get_time() + kMaxPingWait) {
   if (target_.is_writable) session_.client.connect_all();
+  if (awaits_durability()) request_durability();
+}
+
+bool AttachedVolume::awaits_durability() const {
+  const VolumeHandle& volume = target_.volume;
+  if (volume.cut_version == 0 || !*flush_result_) return false;
+  const MapPointer map = session_.context.store.get_map();
+  return find_cut(map->get_cuts(volume.id), volume.cut_version) != nullptr &&
+         !is_snapshot_durable(*map, volume.id, volume.cut_version);
+}
+
+// The map shows the end of the flush. A request that waited for it would be sent to one controller
+// after another.
+void AttachedVolume::request_durability() {
+  const MapPointer map = session_.context.store.get_map();
+  const VolumeSnapshot entry = find_snapshot(*map, target_.volume.id, target_.volume.cut_version);
+  if (entry.snapshot == nullptr || entry.volume->flush_version >= entry.snapshot->close_version) {
+    return;
+  }
+  session_.context.submit_request({.operation = AdminOperation::kFlushSnapshots,
+                                   .names = {entry.get_name()},
+                                   .ids = {entry.snapshot->id},
+                                   .returns_at_commit = true},
+                                  [result = flush_result_](const Result<AdminReply>& reply) {
+                                    if (!reply) *result = tl::unexpected(reply.error());
+                                  });
 }
 
 bool AttachedVolume::is_open_pending() const {
-  return session_.attachments.is_pending(attachment_id_) ||
+  return session_.attachments.is_pending(attachment_id_) || awaits_durability() ||
          (target_.is_writable && session_.context.reactor.get_time() < ping_deadline_ &&
           session_.client.has_unanswered_pings());
 }
 
 // Only a committed attachment shows that the name is current, and keeps it from being reused.
 Result<void> AttachedVolume::finish_open() {
+  if (!*flush_result_) return *flush_result_;
   const MapPointer map = session_.context.store.get_map();
   const Attachment* attachment = map->find_attachment(attachment_id_);
   const Result<MapVersion> open_version =
@@ -47,8 +76,8 @@ Result<void> AttachedVolume::finish_open() {
   volume.handle_id = attachment_id_;
   // A client that reconnects has had the volume open since its previous connection.
   volume.earlier_open_version = *open_version;
-  open_volume_ =
-      cluster_.get_open_volume_reporter().add_open_volume(volume.id, volume.earlier_open_version);
+  open_volume_ = cluster_.get_open_volume_reporter().add_open_volume(get_reported_id(),
+                                                                     volume.earlier_open_version);
   is_open_ = true;
   return {};
 }
@@ -57,7 +86,7 @@ Result<void> AttachedVolume::finish_open() {
 Result<void> AttachedVolume::check_name(const ClusterMap& map, const Attachment* attachment) const {
   const auto volume = find_export({map, cluster_.get_host_name()}, target_.export_name);
   if (!volume) return tl::unexpected(volume.error());
-  if ((*volume)->id != target_.volume.id) {
+  if (volume->get_snapshot_volume_id() != get_reported_id()) {
     return make_error(ENOENT, "name {:?} passed to another volume during the handshake",
                       target_.export_name);
   }
@@ -127,8 +156,13 @@ AttachedVolume::Status AttachedVolume::get_status() const {
   const MapPointer map = session_.context.store.get_map();
   const Volume* volume = map->find_volume(target_.volume.id);
   if (volume == nullptr) return {};
-  const VolumeAccess granted_access =
-      VolumeView(*map, cluster_.get_host_name()).get_access(volume->id);
+  const VolumeView view(*map, cluster_.get_host_name());
+  if (const MapVersion cut_version = target_.volume.cut_version; cut_version != 0) {
+    if (find_cut(map->get_cuts(volume->id), cut_version) == nullptr) return {};
+    return {target_.volume.size,
+            std::min(view.get_snapshot_access(volume->id), VolumeAccess::kReadOnly)};
+  }
+  const VolumeAccess granted_access = view.get_access(volume->id);
   const Host* host = map->find_host(cluster_.get_host_name());
   const Grant* grant = host != nullptr ? host->find_grant(volume->id) : nullptr;
   // A grant that was given back does not make this attachment writable again.

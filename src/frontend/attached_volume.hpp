@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 
@@ -36,7 +37,7 @@ class AttachedVolume final : private CompletionHandler {
     bool operator==(const Status&) const = default;
   };
 
-  // Starts to record the attachment in the map.
+  // Starts to record the attachment in the map, and to make a snapshot durable.
   AttachedVolume(ClusterAccess& cluster, RequestMetrics& metrics, Target target);
 
   [[nodiscard]] bool is_open_pending() const;
@@ -65,6 +66,12 @@ class AttachedVolume final : private CompletionHandler {
   void close(CloseReason reason);
 
  private:
+  [[nodiscard]] VolumeId get_reported_id() const {
+    return make_snapshot_volume_id(target_.volume.id, target_.volume.cut_version);
+  }
+  // Whether the target is a snapshot that cannot be read yet.
+  [[nodiscard]] bool awaits_durability() const;
+  void request_durability();
   [[nodiscard]] Result<void> check_name(const ClusterMap& map, const Attachment* attachment) const;
   // Whether a newer connection with the same pinned name has begun to write. This one's writes then
   // fail, and it must confirm no challenge.
@@ -80,6 +87,8 @@ class AttachedVolume final : private CompletionHandler {
   bool has_prepared_write_ = false;
   MapVersion write_version_ = 0;  // If not 0, its older connections are superseded in this version.
   const Timestamp ping_deadline_;
+  // An error if the snapshot's flush was refused. The request's callback shares it.
+  const std::shared_ptr<Result<void>> flush_result_ = std::make_shared<Result<void>>();
   std::optional<Writer> writer_;
   OpenVolumePointer open_volume_;
   CompletionHandler* handler_ = nullptr;

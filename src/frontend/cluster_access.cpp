@@ -150,7 +150,7 @@ void ClusterAccess::start_fetch() {
 std::string ClusterAccess::describe_wait() const {
   if (!fetch_failure_.empty()) return "cannot fetch the map, which needs etcd: " + fetch_failure_;
   if (session_ == nullptr) return "the server has no session";
-  return "the cluster has not recorded the connection";
+  return "the cluster has not recorded the connection, or not made its snapshot durable";
 }
 
 }  // namespace symblock

@@ -6,8 +6,9 @@
 #include "map/pinned_name.hpp"
 
 namespace symblock {
+namespace {
 
-Result<const Volume*> find_export(const VolumeView& view, std::string_view name) {
+Result<const Volume*> find_volume_export(const VolumeView& view, std::string_view name) {
   if (view.is_blocked()) return view.get_volume(name);
   const ClusterMap& map = view.get_map();
   if (const auto pin = parse_pinned_name(map, name)) {
@@ -31,6 +32,34 @@ Result<const Volume*> find_export(const VolumeView& view, std::string_view name)
     }
   }
   return view.get_volume(named_volume != nullptr ? named_volume->name : name);
+}
+
+// A client that reconnects during a backup must not continue with another snapshot of that name.
+Result<VolumeSnapshot> find_snapshot_export(const VolumeView& view, std::string_view name) {
+  const ClusterMap& map = view.get_map();
+  Result<VolumeSnapshot> snapshot = get_readable_snapshot(view, name);
+  for (const auto& [id, attachment] : *map.attachments) {
+    if (attachment.host_id != view.get_host_id() || attachment.export_name != name) continue;
+    const VolumeSnapshot attached =
+        find_snapshot(map, attachment.volume_id, attachment.cut_version);
+    if (!snapshot && attached.snapshot != nullptr) {
+      snapshot = get_readable_snapshot(view, attached.get_name());
+    } else if (snapshot && *snapshot != attached) {
+      return make_error(EACCES,
+                        "name {:?} has passed to another snapshot since a client opened it; {}",
+                        name, describe_detachment(map, attachment));
+    }
+  }
+  return snapshot;
+}
+
+}  // namespace
+
+Result<VolumeSnapshot> find_export(const VolumeView& view, std::string_view name) {
+  if (is_snapshot_name(name)) return find_snapshot_export(view, name);
+  return find_volume_export(view, name).map([](const Volume* volume) {
+    return VolumeSnapshot{.volume = volume};
+  });
 }
 
 }  // namespace symblock

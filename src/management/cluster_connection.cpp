@@ -4,6 +4,7 @@
 
 #include <cerrno>
 
+#include "admin/admin_operations.hpp"
 #include "management/command_error.hpp"
 #include "map/volume_access.hpp"
 
@@ -77,9 +78,7 @@ std::string ClusterConnection::get_host_name() const {
 
 void ClusterConnection::require_administrator() const {
   if (const std::string host_name = get_host_name(); !host_name.empty()) {
-    throw CommandError(EPERM,
-                       "the command needs an administrator's client file, not that of host {:?}",
-                       host_name);
+    throw_error(make_administrator_error(host_name));
   }
 }
 

@@ -6,14 +6,12 @@
 #include <string>
 
 #include "admin/admin_client.hpp"
+#include "admin/open_volume_query.hpp"
 #include "config/client_config.hpp"
 #include "io/uring_reactor.hpp"
 #include "management/notice.hpp"
 
 namespace symblock {
-
-// The longest wait for a reply. Longer than an etcd election.
-inline constexpr Duration kAdminTimeout = std::chrono::seconds(10);
 
 class ClusterConnection {
  public:
@@ -32,6 +30,9 @@ class ClusterConnection {
   // Returns whether `reply` arrived within `timeout`.
   bool wait_for_reply(const PendingReply& reply, Duration timeout);
   Result<AdminReply> send_request(AdminRequest request, Duration timeout = kAdminTimeout);
+  [[nodiscard]] RequestSender get_request_sender() {
+    return std::bind_front(&ClusterConnection::send_request, this);
+  }
 
   // Throws CommandError unless the change is committed. Returns a map that includes it.
   MapPointer apply_change(AdminRequest request);

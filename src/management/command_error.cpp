@@ -26,6 +26,7 @@ std::string_view get_error_code(int error_number) {
       return "permission_denied";
     case EADDRINUSE:
     case EBUSY:
+    case ETXTBSY:
       return "in_use";
     case ECANCELED:
     case ESTALE:

@@ -28,9 +28,10 @@ Result<void> check_host_handles(ClusterConnection& connection, const std::string
   const Host* host = map->find_host(host_name);
   if (host == nullptr || host->is_fenced) return {};
   for (const auto& [id, hosts] : reports.attached_hosts) {
-    if (!hosts.names.contains(host_name) || host->find_grant(id) == nullptr) continue;
+    const VolumeId volume_id = get_base_volume_id(id);
+    if (!hosts.names.contains(host_name) || host->find_grant(volume_id) == nullptr) continue;
     return make_error(EBUSY, "host {:?} has volume {:?} attached", host_name,
-                      map->find_volume(id)->name);
+                      map->find_volume(volume_id)->name);
   }
   return {};
 }

@@ -89,12 +89,15 @@ MarkList detach_names(ClusterConnection& connection, const std::vector<std::stri
 MarkList detach_deleted_volumes(ClusterConnection& connection) {
   connection.require_administrator();
   const MapPointer map = connection.apply_change({.operation = AdminOperation::kFetchMap});
-  std::vector<VolumeId> deleted_ids;
+  std::vector<const Attachment*> attachments;
   for (const auto& [id, attachment] : *map->attachments) {
-    if (map->find_volume(attachment.volume_id) != nullptr) continue;
-    deleted_ids.push_back(attachment.volume_id);
+    const bool is_deleted =
+        attachment.cut_version == 0
+            ? map->find_volume(attachment.volume_id) == nullptr
+            : find_cut(map->get_cuts(attachment.volume_id), attachment.cut_version) == nullptr;
+    if (is_deleted && is_interrupted(*map, attachment)) attachments.push_back(&attachment);
   }
-  MarkList marks = list_volume_marks(*map, deleted_ids);
+  MarkList marks = list_marks(*map, attachments);
   erase_marks(connection, marks);
   return marks;
 }

@@ -7,6 +7,7 @@
 #include "management/interruption_marks.hpp"
 #include "management/volume_allocation.hpp"
 #include "management/volume_usage.hpp"
+#include "map/snapshot_transitions.hpp"
 
 namespace symblock {
 namespace {
@@ -35,13 +36,21 @@ Result<void> check_volumes_detached(ClusterConnection& connection,
                                     const std::vector<const Volume*>& volumes) {
   return wait_for_detachment([&]() -> Result<void> {
     const VolumeUsage usage = fetch_volume_usage(connection);
+    const MapPointer map = connection.get_map();
     for (const Volume* volume : volumes) {
+      for (const SnapshotCut cut : map->get_cuts(volume->id)) {
+        const auto hosts =
+            usage.attached_hosts.find(make_snapshot_volume_id(volume->id, cut.cut_version));
+        if (hosts == usage.attached_hosts.end()) continue;
+        return make_error(EBUSY, "a snapshot of volume '{}' is attached by {}", volume->name,
+                          fmt::join(hosts->second, ", "));
+      }
       if (!usage.attached_hosts.contains(volume->id)) continue;
       return make_error(EBUSY, "volume '{}' is attached by {}", volume->name,
                         fmt::join(usage.attached_hosts.at(volume->id), ", "));
     }
     return usage.report_completeness.and_then(
-        [&] { return check_library_reports(*connection.get_map(), usage.library_ids, volumes); });
+        [&] { return check_library_reports(*map, usage.library_ids, volumes); });
   });
 }
 
@@ -73,14 +82,16 @@ void enforce_deletion_guards(ClusterConnection& connection, const VolumeDeletion
   if (!deletion.accept_data_loss) {
     record_refusal(check_volumes_empty(connection, volumes), "--accept-data-loss");
   }
+  if (!deletion.includes_snapshots) {
+    record_refusal(check_snapshots_deletable(*connection.get_map(), deletion.names, false),
+                   "--with-snapshots");
+  }
   if (options.empty()) return;
   throw GuardError(options, "{}to delete it anyway, add {}", causes, fmt::join(options, " and "));
 }
 
-// Only the check under the seal decides. The first one spares a volume in use the seal's stall.
 void delete_under_seal(ClusterConnection& connection, const VolumeDeletion& deletion,
                        AdminRequest request, const std::vector<const Volume*>& volumes) {
-  enforce_deletion_guards(connection, deletion, volumes);
   request.operation = AdminOperation::kSealVolumes;
   // Only the check for data needs the writes to be final, which waits while a slice is offline.
   request.returns_at_commit = deletion.accept_data_loss;
@@ -116,12 +127,16 @@ void delete_volumes(ClusterConnection& connection, const VolumeDeletion& deletio
   AdminRequest request{.operation = AdminOperation::kDeleteVolumes,
                        .names = deletion.names,
                        .accept_data_loss = deletion.accept_data_loss,
-                       .detaches_clients = deletion.detaches};
+                       .detaches_clients = deletion.detaches,
+                       .includes_snapshots = deletion.includes_snapshots};
   std::vector<const Volume*> volumes;
   for (const std::string& name : deletion.names) {
     volumes.push_back(&require_volume(*map, name));
     request.ids.push_back(volumes.back()->id);
   }
+  require_success(check_snapshots_deletable(*map, deletion.names, true));
+  // Only the check under the seal decides. This one spares a volume in use the seal's stall.
+  enforce_deletion_guards(connection, deletion, volumes);
   if (deletion.accept_data_loss && deletion.detaches) {
     warn_about_hosts(connection, volumes);
     connection.apply_change(request);

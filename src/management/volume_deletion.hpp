@@ -1,4 +1,4 @@
-// Deletes volumes, with one guard for their data and another for their clients.
+// Deletes volumes, with one guard each for their data, their snapshots and their clients.
 #pragma once
 
 #include <string>
@@ -10,8 +10,9 @@ namespace symblock {
 
 struct VolumeDeletion {
   std::vector<std::string> names;
-  bool accept_data_loss = false;  // Even if a volume holds data, or may.
-  bool detaches = false;          // Even if a volume is attached, or may be. Erases its marks.
+  bool accept_data_loss = false;    // Even if a volume holds data, or may.
+  bool detaches = false;            // Even if a volume is attached, or may be. Erases its marks.
+  bool includes_snapshots = false;  // Even if a volume has snapshots, unless one is held.
 };
 
 // Deletes all or none. Throws GuardError or CommandError.

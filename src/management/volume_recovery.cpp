@@ -47,6 +47,7 @@ Json describe_affected_volumes(const ClusterMap& map, const RecoveryOptions& opt
   const size_t max_count = options.max_range_count.value_or(options.volume_names.empty() ? 4 : 64);
   // The map also has the NBD clients of hosts that have crashed.
   for (const auto& [id, attachment] : *map.attachments) {
+    if (attachment.cut_version != 0) continue;
     attached_hosts[attachment.volume_id].names.insert(get_client_name(map, attachment));
   }
   for (const Volume* volume : select_volumes(map, options)) {
@@ -141,7 +142,8 @@ MarkList list_pre_loss_marks(const ClusterMap& map, const RecoveryOptions& optio
   std::vector<const Attachment*> attachments;
   for (const auto& [id, attachment] : *map.attachments) {
     const Volume* volume = map.find_volume(attachment.volume_id);
-    if (!selection.contains(volume) || is_pinned(attachment)) continue;
+    if (!selection.contains(volume) || is_pinned(attachment) || attachment.cut_version != 0)
+      continue;
     if (has_unaccepted_loss(map, *volume) ||
         is_opened_before_recovery(*volume, get_open_version(attachment))) {
       attachments.push_back(&attachment);

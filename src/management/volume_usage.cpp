@@ -52,7 +52,8 @@ VolumeUsage fetch_volume_usage(ClusterConnection& connection) {
   for (const auto& [id, attachment] : *map->attachments) {
     const std::string name = get_client_name(*map, attachment);
     if (!is_interrupted(*map, attachment) && (own_name.empty() || name == own_name)) {
-      usage.attached_hosts[attachment.volume_id].insert(name);
+      usage.attached_hosts[make_snapshot_volume_id(attachment.volume_id, attachment.cut_version)]
+          .insert(name);
     }
   }
   return usage;

@@ -11,6 +11,7 @@
 #include "map/data_loss.hpp"
 #include "map/map_check.hpp"
 #include "map/pinned_name.hpp"
+#include "map/snapshot_names.hpp"
 
 namespace symblock {
 namespace {
@@ -23,14 +24,22 @@ bool is_export_allowed(const ClusterMap& map, HostId host_id, const Attachment& 
   if (volume == nullptr) return false;
   if (const Host* host = map.find_host(host_id)) {
     const Grant* grant = host->find_grant(volume->id);
-    if (grant == nullptr || (attachment.is_writable && !grant->is_writable)) return false;
+    if (grant == nullptr || (attachment.is_writable && !grant->is_writable) ||
+        (attachment.cut_version != 0 && !grant->allows_snapshots)) {
+      return false;
+    }
   }
-  if (const auto pin = parse_pinned_name(map, attachment.export_name)) {
+  VolumeSnapshot target{.volume = volume};
+  if (attachment.cut_version != 0) {
+    target = find_snapshot(map, volume->id, attachment.cut_version);
+    if (target.snapshot == nullptr || attachment.is_writable) return false;
+  } else if (const auto pin = parse_pinned_name(map, attachment.export_name)) {
     return pin->volume_id == volume->id;
   }
-  return volume->name == attachment.export_name ||
+  return target.get_name() == attachment.export_name ||
          std::ranges::any_of(list_attachments(map, volume->id), [&](const Attachment* other) {
-           return other->host_id == host_id && other->export_name == attachment.export_name;
+           return other->host_id == host_id && other->export_name == attachment.export_name &&
+                  other->cut_version == attachment.cut_version;
          });
 }
 
@@ -62,7 +71,8 @@ void add_attachments(MapEditor& editor, const Session& session,
                            .is_writable = attachment.is_writable,
                            .since_version = map.version,
                            .first_version = pin ? pin->version : 0,
-                           .protocol = attachment.protocol});
+                           .protocol = attachment.protocol,
+                           .cut_version = attachment.cut_version});
     ++host_count;
     ++open_count;
   }
@@ -71,7 +81,7 @@ void add_attachments(MapEditor& editor, const Session& session,
 // Marks with equal keys refuse the same clients, and differ only in their open version.
 auto get_merge_key(const Attachment& mark) {
   return std::tuple(mark.volume_id, mark.host_id, mark.export_name, mark.is_writable, mark.protocol,
-                    mark.host_deletion_version);
+                    mark.host_deletion_version, mark.cut_version);
 }
 
 // Each of `ended` has just been interrupted, and absorbs the older marks with its key.
@@ -178,7 +188,8 @@ std::vector<const Attachment*> list_named_attachments(const ClusterMap& map,
 std::vector<const Attachment*> list_outdated_attachments(const ClusterMap& map, const Host& host) {
   std::vector<const Attachment*> outdated;
   for (const auto& [id, attachment] : *map.attachments) {
-    if (is_pinned(attachment) || !may_return_as(attachment, &host)) continue;
+    if (is_pinned(attachment) || attachment.cut_version != 0 || !may_return_as(attachment, &host))
+      continue;
     const Volume* volume = map.find_volume(attachment.volume_id);
     if (is_opened_before_access(attachment, &host) ||
         (volume != nullptr && is_opened_before_recovery(*volume, get_open_version(attachment)))) {
@@ -222,6 +233,7 @@ Result<MapVersion> check_attachment(const ClusterMap& map, const Attachment& att
   const Volume& volume = *map.find_volume(attachment.volume_id);
   const Host* host = map.find_host(attachment.host_id);
   MapVersion open_version = get_open_version(attachment);
+  if (attachment.cut_version != 0) return open_version;  // No acceptance changes a snapshot.
   for (const Attachment* other : list_attachments(map, volume.id)) {
     if (other->export_name != attachment.export_name || !may_return_as(*other, host)) continue;
     if (is_opened_before_recovery(volume, get_open_version(*other))) {

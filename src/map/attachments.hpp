@@ -16,9 +16,9 @@ namespace symblock {
 
 // What has happened to one session's connections. An ID that is not the session's is ignored.
 struct AttachmentUpdate {
-  // Only id, volume_id, export_name, is_writable and protocol are used. One is skipped if the host
-  // lacks that access, if the name is not the volume's for that host, or if it would exceed a
-  // limit.
+  // Only id, volume_id, export_name, is_writable, protocol and cut_version are used. One is skipped
+  // if the host lacks that access, if the name is not the volume's or the snapshot's for that host,
+  // or if it would exceed a limit.
   std::vector<Attachment> opened;
   // Each has a pinned name and is about to write, so it supersedes that name's older attachments.
   std::vector<AttachmentId> writing_ids;

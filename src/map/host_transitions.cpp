@@ -181,6 +181,7 @@ Result<void> grant_volumes(MapEditor& editor, std::string_view host_name,
   const ClusterMap& map = editor.get_map();
   return edit_host(editor, host_name, [&](Host& host) {
     return get_volume_ids(map, volume_names).and_then([&](std::set<VolumeId> ids) {
+      std::vector<VolumeId> restricted_ids;
       if (mode == GrantMode::kExclusive) {
         if (auto result = check_sole_writer(map, host.id, ids); !result) return result;
       }
@@ -192,13 +193,21 @@ Result<void> grant_volumes(MapEditor& editor, std::string_view host_name,
           grant.is_writable = is_writable;
           grant.since_version = grant.min_open_version = map.version;
         }
-        grant.allows_snapshots = allows_snapshots;
+        if (std::exchange(grant.allows_snapshots, allows_snapshots) && !allows_snapshots) {
+          restricted_ids.push_back(grant.volume_id);
+        }
       }
       for (const VolumeId id : ids) {
         host.grants.push_back({id, is_writable, map.version, map.version, allows_snapshots});
       }
       std::ranges::sort(host.grants, {}, &Grant::volume_id);
-      return check_grant_count(map, host).and_then([&] { return check_nvme_host(map, host); });
+      return check_grant_count(map, host)
+          .and_then([&] { return check_nvme_host(map, host); })
+          .map([&] {
+            // A delayed grant must not return the access to the snapshots.
+            for (const VolumeId id : restricted_ids) record_revocation(editor, host.id, id);
+            if (!restricted_ids.empty()) limit_revocation_count(editor);
+          });
     });
   });
 }

@@ -8,6 +8,10 @@
 
 namespace symblock {
 
+uint64_t VolumeSnapshot::get_size() const {
+  return snapshot != nullptr ? get_snapshot_size(*volume, snapshot->cut_version) : volume->size;
+}
+
 Result<SnapshotName> parse_snapshot_name(std::string_view text) {
   const size_t separator = text.find('@');
   if (separator == std::string_view::npos) {
@@ -59,6 +63,25 @@ Result<std::vector<VolumeSnapshot>> get_named_snapshots(const VolumeView& view,
   const auto missing = std::ranges::find(snapshots, nullptr, &VolumeSnapshot::snapshot);
   if (missing == snapshots.end()) return snapshots;
   return make_error(ENOENT, "snapshot '{}' does not exist", names[missing - snapshots.begin()]);
+}
+
+Result<VolumeSnapshot> get_readable_snapshot(const VolumeView& view, std::string_view name) {
+  const std::string text(name);
+  const auto snapshots = get_named_snapshots(view, {&text, 1});
+  if (!snapshots) return tl::unexpected(snapshots.error());
+  const VolumeSnapshot& entry = snapshots->front();
+  if (!is_closed(*entry.snapshot)) return make_error(EBUSY, "snapshot '{}' is being created", name);
+  return view.get_volume(entry.volume->name).map([&](const Volume* /*volume*/) { return entry; });
+}
+
+VolumeSnapshot find_snapshot(const ClusterMap& map, VolumeId volume_id, MapVersion cut_version) {
+  for (const auto& [id, snapshot] : *map.snapshots) {
+    if (snapshot.cut_version == cut_version && is_closed(snapshot) &&
+        has_snapshot_volume(snapshot, volume_id)) {
+      return {map.find_volume(volume_id), &snapshot};
+    }
+  }
+  return {};
 }
 
 std::vector<VolumeSnapshot> list_volume_snapshots(const VolumeView& view) {

@@ -7,7 +7,6 @@
 #include "map/attachments.hpp"
 #include "map/cut_transitions.hpp"
 #include "map/data_loss.hpp"
-#include "map/snapshot_names.hpp"
 #include "map/snapshot_table.hpp"
 
 namespace symblock {
@@ -76,12 +75,6 @@ Result<std::vector<VolumeSnapshot>> get_current_snapshots(const VolumeView& view
   return snapshots;
 }
 
-Result<void> check_snapshot_released(const VolumeSnapshot& entry) {
-  if (!std::ranges::binary_search(entry.snapshot->held_volume_ids, entry.volume->id)) return {};
-  return make_error(EBUSY, "snapshot '{0}' is held; see 'symblock snapshot release {0}'",
-                    entry.get_name());
-}
-
 Result<void> check_snapshots_detached(const ClusterMap& map,
                                       std::span<const VolumeSnapshot> snapshots) {
   std::map<VolumeId, const Attachment*> attachments;
@@ -91,8 +84,7 @@ Result<void> check_snapshots_detached(const ClusterMap& map,
         &attachment;
   }
   for (const VolumeSnapshot& entry : snapshots) {
-    const auto attachment =
-        attachments.find(make_snapshot_volume_id(entry.volume->id, entry.snapshot->cut_version));
+    const auto attachment = attachments.find(entry.get_snapshot_volume_id());
     if (attachment == attachments.end()) continue;
     return make_error(EBUSY, "snapshot '{}' is attached by {}", entry.get_name(),
                       get_client_name(map, *attachment->second));
@@ -101,6 +93,12 @@ Result<void> check_snapshots_detached(const ClusterMap& map,
 }
 
 }  // namespace
+
+Result<void> check_snapshot_released(const VolumeSnapshot& entry) {
+  if (!entry.is_held()) return {};
+  return make_error(ETXTBSY, "snapshot '{0}' is held; see 'symblock snapshot release {0}'",
+                    entry.get_name());
+}
 
 Result<SnapshotId> create_snapshots(MapEditor& editor, std::string_view host_name,
                                     std::span<const std::string> names, uint64_t creation_time) {

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "map/map_editor.hpp"
+#include "map/snapshot_names.hpp"
 
 namespace symblock {
 
@@ -19,15 +20,17 @@ Result<SnapshotId> create_snapshots(MapEditor& editor, std::string_view host_nam
 Result<void> flush_snapshots(MapEditor& editor, std::string_view host_name,
                              std::span<const std::string> names, std::span<const SnapshotId> ids);
 
-// Fails with EBUSY if one is held, or has an NBD connection and `allows_attached` is false.
+// Fails with ETXTBSY if the snapshot is held.
+Result<void> check_snapshot_released(const VolumeSnapshot& entry);
+// Fails if one is held, and with EBUSY if one has an NBD connection and `allows_attached` is false.
 Result<void> delete_snapshots(MapEditor& editor, std::span<const std::string> names,
                               std::span<const SnapshotId> ids, bool allows_attached);
 
 Result<void> set_snapshots_held(MapEditor& editor, std::span<const std::string> names,
                                 std::span<const SnapshotId> ids, bool is_held);
 
-// Fails with EBUSY if one of the volumes has a held snapshot, and with ENOTEMPTY if it has any and
-// `includes_snapshots` is false. Ignores the names that no volume has.
+// Fails with ETXTBSY if one of the volumes has a held snapshot, and with ENOTEMPTY if it has any
+// and `includes_snapshots` is false. Ignores the names that no volume has.
 Result<void> check_snapshots_deletable(const ClusterMap& map,
                                        std::span<const std::string> volume_names,
                                        bool includes_snapshots);

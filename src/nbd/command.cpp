@@ -66,6 +66,7 @@ uint32_t translate_error(uint16_t command, int error) {
       return command == kCommandWrite || command == kCommandWriteZeroes ? kErrorNoSpace
                                                                         : kErrorInvalid;
     case EACCES:
+    case EROFS:
       return kErrorPermission;
     case ENOSPC:
       return kErrorNoSpace;

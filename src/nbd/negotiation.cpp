@@ -113,9 +113,9 @@ Negotiation::Step Negotiation::handle_option(ByteSpan data, const VolumeView* vi
 }
 
 Negotiation::Step Negotiation::handle_export_name(std::string_view name, const VolumeView& view) {
-  const Result<const Volume*> volume = find_export(view, name);
-  if (!volume) return refuse_export(volume.error());
-  select_export(name, **volume, view);
+  const Result<VolumeSnapshot> target = find_export(view, name);
+  if (!target) return refuse_export(target.error());
+  select_export(name, *target, view);
   return Step::kSelected;
 }
 
@@ -123,7 +123,9 @@ Negotiation::Step Negotiation::refuse_export(const Error& error) {
   record_refusal_(error.message);
   described_volume_id_ = 0;
   if (option_ == kOptionExportName) return Step::kClose;
-  return send_error(error.code == ENOENT ? kReplyUnknown : kReplyPolicy, error.message);
+  const bool is_unknown =
+      error.code == ENOENT || error.code == EINVAL || error.code == ENAMETOOLONG;
+  return send_error(is_unknown ? kReplyUnknown : kReplyPolicy, error.message);
 }
 
 void Negotiation::accept_export() {
@@ -152,27 +154,27 @@ Negotiation::Step Negotiation::handle_info(ByteSpan data, const VolumeView& view
     return send_error(kReplyInvalid,
                       "the name length and the request count do not match the option length");
   }
-  const Result<const Volume*> lookup = find_export(view, *name);
-  if (!lookup) return refuse_export(lookup.error());
-  const Volume* volume = *lookup;
+  const Result<VolumeSnapshot> target = find_export(view, *name);
+  if (!target) return refuse_export(target.error());
   // NBD_OPT_GO must repeat the size and the flags of the NBD_OPT_INFO before it, or fail.
-  const bool is_repeated =
-      option_ == kOptionGo && volume->id == described_volume_id && *name == export_.name;
-  const uint64_t size = is_repeated ? export_.volume.size : volume->size;
+  const bool is_repeated = option_ == kOptionGo &&
+                           target->get_snapshot_volume_id() == described_volume_id &&
+                           *name == export_.name;
+  const uint64_t size = is_repeated ? export_.volume.size : target->get_size();
   const bool was_read_only = export_.is_read_only;
-  select_export(*name, *volume, view);
+  select_export(*name, *target, view);
   if (is_repeated && export_.is_read_only && !was_read_only) {
     return refuse_export(
         make_error(EACCES, "export {:?} has become read-only since NBD_OPT_INFO", *name).value());
   }
   export_.volume.size = size;
   if (is_repeated) export_.is_read_only = was_read_only;
-  described_volume_id_ = volume->id;
+  described_volume_id_ = target->get_snapshot_volume_id();
 
   while (const auto request = consume_value<Uint16>(data)) {
     if (*request != kInfoName) continue;
     send_reply(kReplyInfo, Uint16(kInfoName),
-               as_byte_span(is_pinned_name(*name) ? export_.name : volume->name));
+               as_byte_span(is_pinned_name(*name) ? export_.name : target->get_name()));
     break;
   }
   const BlockSizes sizes{kSectorSize, kBlockSize, kMaxPayloadSize};
@@ -210,22 +212,28 @@ Negotiation::Step Negotiation::handle_meta_context(ByteSpan data) {
   return send_ack();
 }
 
-void Negotiation::select_export(std::string_view name, const Volume& volume,
+void Negotiation::select_export(std::string_view name, const VolumeSnapshot& target,
                                 const VolumeView& view) {
   export_.name = name;
-  export_.volume = {volume.id, volume.size, view.get_map().version};
-  export_.is_read_only = view.get_access(volume.id) == VolumeAccess::kReadOnly;
+  export_.volume = {.id = target.volume->id,
+                    .size = target.get_size(),
+                    .open_version = view.get_map().version,
+                    .cut_version = target.get_cut_version()};
+  export_.is_read_only =
+      target.snapshot != nullptr || view.get_access(target.volume->id) == VolumeAccess::kReadOnly;
   export_.has_allocation_context = context_export_name_ == name;
 }
 
 ExportDescription Negotiation::describe_export() const {
-  constexpr uint16_t kFlags = kExportHasFlags | kExportFlush | kExportFua | kExportTrim |
-                              kExportWriteZeroes | kExportFastZero;
+  constexpr uint16_t kVolumeFlags =
+      kExportFlush | kExportFua | kExportTrim | kExportWriteZeroes | kExportFastZero;
   const bool has_one_writer = !export_.is_read_only && is_pinned_name(export_.name);
-  return {export_.volume.size,
-          static_cast<uint16_t>(kFlags | (export_.is_read_only ? kExportReadOnly : 0) |
-                                (has_one_writer ? 0 : kExportMultiConnection) |
-                                (export_.has_structured_replies ? kExportDontFragment : 0))};
+  return {
+      export_.volume.size,
+      static_cast<uint16_t>(kExportHasFlags | (export_.volume.cut_version == 0 ? kVolumeFlags : 0) |
+                            (export_.is_read_only ? kExportReadOnly : 0) |
+                            (has_one_writer ? 0 : kExportMultiConnection) |
+                            (export_.has_structured_replies ? kExportDontFragment : 0))};
 }
 
 std::byte* Negotiation::append_reply(uint32_t type, size_t length) {

@@ -10,7 +10,7 @@
 #include "base/bytes.hpp"
 #include "client/block_request.hpp"
 #include "io/reactor.hpp"
-#include "map/volume_access.hpp"
+#include "map/snapshot_names.hpp"
 #include "nbd/protocol.hpp"
 
 namespace symblock::nbd {
@@ -58,7 +58,7 @@ class Negotiation {
   Step handle_list(const VolumeView& view);
   Step handle_info(ByteSpan data, const VolumeView& view, VolumeId described_volume_id);
   Step handle_meta_context(ByteSpan data);
-  void select_export(std::string_view name, const Volume& volume, const VolumeView& view);
+  void select_export(std::string_view name, const VolumeSnapshot& target, const VolumeView& view);
   [[nodiscard]] ExportDescription describe_export() const;
 
   std::byte* append_reply(uint32_t type, size_t length);
@@ -72,7 +72,7 @@ class Negotiation {
   std::optional<uint32_t> client_flags_;
   uint32_t option_ = 0;          // The one being handled.
   uint32_t discard_length_ = 0;  // What remains of an oversized or unsupported option.
-  // The volume in export_, if the previous option was a successful NBD_OPT_INFO. Otherwise 0.
+  // The volume or the snapshot in export_, after a successful NBD_OPT_INFO. Otherwise 0.
   VolumeId described_volume_id_ = 0;
   bool has_listed_exports_ = false;
   // The export for which the client selected base:allocation.

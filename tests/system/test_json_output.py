@@ -28,6 +28,11 @@ COMMAND_LINES = """
     volume locate disk 0
     volume attach disk
     volume detach disk
+    snapshot create disk@first --durable
+    snapshot list
+    snapshot hold disk@first
+    snapshot release disk@first
+    snapshot delete disk@first
     host create web --output {output}/web.toml --nqn nqn.web
     host secrets web
     host list

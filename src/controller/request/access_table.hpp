@@ -80,6 +80,13 @@ class AccessTable {
     return IoStatus::kOk;
   }
 
+  // Whether the session may read the volume's snapshots. Requires kOk from check_request.
+  [[nodiscard]] bool allows_snapshots(SessionId session_id, VolumeId volume_id) const {
+    const auto session = sessions_.find(session_id);
+    return session == sessions_.end() || session->second == 0 ||
+           grants_.at({volume_id, session->second}).allows_snapshots;
+  }
+
   // Whether a fence or a revocation must wait for an unfinished write of the session that began in
   // `map_version`. A newer grant does not cover it.
   [[nodiscard]] bool is_write_revoked(SessionId session_id, VolumeId volume_id,

@@ -111,7 +111,9 @@ class VolumeListing final : public Listing {
     const Volume* volume = map.find_volume(request.volume_id);
     return volume != nullptr && is_readable(map, *volume) &&
            context.router.get_access_table().check_request(
-               request.session_id, volume->id, is_for_trim(), map.version) == IoStatus::kOk;
+               request.session_id, volume->id, is_for_trim(), map.version) == IoStatus::kOk &&
+           (request.cut_version == 0 ||
+            context.router.get_access_table().allows_snapshots(request.session_id, volume->id));
   }
 
   // A replica lists every extent of a snapshot's lost range.

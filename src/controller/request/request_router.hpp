@@ -78,9 +78,14 @@ class RequestRouter final : public ScheduledRequestHandler {
   [[nodiscard]] const auto& get_volumes() const { return volumes_; }
   [[nodiscard]] const AccessTable& get_access_table() const { return access_; }
   [[nodiscard]] IoStatus check_permission(const Request& request) const {
-    return access_.check_request(request.header.session_id, request.header.volume_id,
-                                 !request.is_read_only(), request.map_version,
-                                 request.header.open_version);
+    const IoRequest& header = request.header;
+    const IoStatus status =
+        access_.check_request(header.session_id, header.volume_id, !request.is_read_only(),
+                              request.map_version, header.open_version);
+    if (header.cut_version == 0 || status != IoStatus::kOk) [[likely]]
+      return status;
+    return access_.allows_snapshots(header.session_id, header.volume_id) ? status
+                                                                         : IoStatus::kAccessDenied;
   }
   // Such a request's host may have seen data that is now rolled back. If it is a write, it may also
   // be a duplicate whose completion record was lost.

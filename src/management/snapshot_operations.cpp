@@ -1,0 +1,95 @@
+#include "management/snapshot_operations.hpp"
+
+#include <fmt/chrono.h>
+
+#include <set>
+
+#include "admin/snapshot_client.hpp"
+#include "management/command_error.hpp"
+#include "management/interruption_marks.hpp"
+#include "management/volume_usage.hpp"
+#include "map/snapshot_table.hpp"
+
+namespace symblock {
+namespace {
+
+SnapshotClient make_snapshot_client(ClusterConnection& connection) {
+  return {connection.get_request_sender(), connection.get_store(), connection.get_host_name()};
+}
+
+Json describe_snapshot(const ClusterMap& map, const VolumeSnapshot& entry) {
+  const auto& [volume, snapshot] = entry;
+  const bool is_durable = is_snapshot_durable(map, volume->id, snapshot->cut_version);
+  const char* state = is_durable ? "durable" : "cached";
+  const auto seconds = static_cast<std::time_t>(snapshot->creation_time / std::nano::den);
+  return {{"name", entry.get_name()},
+          {"volume", volume->name},
+          {"snapshot", snapshot->name},
+          {"state", is_closed(*snapshot) ? state : "creating"},
+          {"creation_time", fmt::format("{:%FT%TZ}", fmt::gmtime(seconds))},
+          {"size_bytes", is_closed(*snapshot) ? Json(entry.get_size()) : Json()},
+          {"cut_version", is_closed(*snapshot) ? Json(snapshot->cut_version) : Json()},
+          {"is_held", entry.is_held()}};
+}
+
+}  // namespace
+
+Json create_snapshots(ClusterConnection& connection, const SnapshotSelection& selection) {
+  require_success(make_snapshot_client(connection)
+                      .create_snapshots(selection.names, selection.awaits_durability));
+  const MapPointer map = connection.get_map();
+  Json rows = Json::array();
+  for (const VolumeSnapshot& entry : require_success(
+           get_named_snapshots(VolumeView(*map, connection.get_host_name()), selection.names))) {
+    rows.push_back(describe_snapshot(*map, entry));
+  }
+  return rows;
+}
+
+Json describe_snapshots(ClusterConnection& connection,
+                        const std::vector<std::string>& volume_names) {
+  const MapPointer map = connection.fetch_map();
+  const VolumeView view(*map, connection.get_host_name());
+  std::set<const Volume*> volumes;
+  for (const std::string& name : volume_names) {
+    volumes.insert(require_success(get_snapshot_volume(view, name, VolumeAccess::kReadOnly)));
+  }
+  std::vector<VolumeSnapshot> snapshots = list_volume_snapshots(view);
+  std::ranges::stable_sort(snapshots, {},
+                           [](const auto& entry) -> const auto& { return entry.volume->name; });
+  auto attached_hosts = fetch_volume_usage(connection).attached_hosts;
+  Json rows = Json::array();
+  for (const VolumeSnapshot& entry : snapshots) {
+    if (!volumes.empty() && !volumes.contains(entry.volume)) continue;
+    rows.push_back(describe_snapshot(*map, entry));
+    rows.back()["attached_hosts"] = is_closed(*entry.snapshot)
+                                        ? Json(attached_hosts[entry.get_snapshot_volume_id()])
+                                        : Json::array();
+  }
+  return rows;
+}
+
+void delete_snapshots(ClusterConnection& connection, const SnapshotSelection& selection) {
+  const MapPointer map = connection.fetch_map();
+  const Result<void> result =
+      make_snapshot_client(connection).delete_snapshots(selection.names, selection.detaches);
+  if (!result && (result.error().code == EBUSY || result.error().code == EAGAIN)) {
+    throw GuardError({"--detach"}, "{}; to delete it anyway, add --detach", result.error().message);
+  }
+  require_success(result);
+  if (!selection.detaches) return;
+  // A client that the deletion has cut off is not among these, so it keeps its mark.
+  MarkList marks = list_marks(*map, list_named_attachments(*map, selection.names));
+  std::erase_if(marks, [](const InterruptionMark& mark) { return mark.is_connected; });
+  erase_marks(connection, marks);
+}
+
+void hold_snapshots(ClusterConnection& connection, const SnapshotSelection& selection) {
+  require_success(make_snapshot_client(connection).set_snapshots_held(selection.names, true));
+}
+
+void release_snapshots(ClusterConnection& connection, const SnapshotSelection& selection) {
+  require_success(make_snapshot_client(connection).set_snapshots_held(selection.names, false));
+}
+
+}  // namespace symblock

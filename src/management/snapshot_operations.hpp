@@ -1,0 +1,28 @@
+// The commands for snapshots. `names` are VOLUME@NAME. Each throws CommandError.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "management/cluster_connection.hpp"
+#include "management/description.hpp"
+
+namespace symblock {
+
+struct SnapshotSelection {
+  std::vector<std::string> names;
+  bool awaits_durability = false;  // For a creation.
+  bool detaches = false;           // Deletes them even if they are attached. Erases their marks.
+};
+
+// Returns the descriptions of the new snapshots.
+Json create_snapshots(ClusterConnection& connection, const SnapshotSelection& selection);
+// Without `volume_names`, describes the snapshots of all volumes. Ordered by volume, oldest first.
+Json describe_snapshots(ClusterConnection& connection,
+                        const std::vector<std::string>& volume_names);
+// Throws GuardError if one is attached.
+void delete_snapshots(ClusterConnection& connection, const SnapshotSelection& selection);
+void hold_snapshots(ClusterConnection& connection, const SnapshotSelection& selection);
+void release_snapshots(ClusterConnection& connection, const SnapshotSelection& selection);
+
+}  // namespace symblock

@@ -26,7 +26,8 @@ bool has_older_record(SliceHome& home, MapVersion version, const auto& is_select
 bool has_destaged_older_blocks(SliceHome& home, MapVersion version) {
   const SlotList& slots = home.cache.get_dirty_slots();
   return home.is_active() && (slots.empty() || get_map_version(slots.front().version) >= version) &&
-         !has_older_record(home, version, [](VolumeId) { return true; });
+         !has_older_record(home, version,
+                           [](VolumeId) { return is_rule_enabled("commit_before_durable"); });
 }
 
 }  // namespace

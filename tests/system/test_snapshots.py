@@ -62,7 +62,7 @@ class WriteChain:
             self.acknowledged_count += 1
 
     def check_prefix(self, images, min_count, max_count):
-        """The images must have exactly the first writes, and from min_count to max_count of them."""
+        """The images must have exactly the first writes: from min_count to max_count of them."""
         size = (self.BOUNDARY_COUNT + 1) * MIB
         regions = [image[self.base_offset:self.base_offset + size] for image in images]
         count = max(int.from_bytes(region[offset:offset + 8])

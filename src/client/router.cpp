@@ -81,7 +81,10 @@ void Router::route_operation(ClientOperation& operation) {
   Link* link = hot_ranges_.empty() ? nullptr : choose_combiner(operation);
   operation.may_be_combined = link != nullptr;
   if (link == nullptr) link = &get_link(operation.home, operation.is_bulk());
-  if (link->has_failed()) link = choose_forwarder(operation);
+  if (link->has_failed()) {
+    if (tick_ < link->forwarding_tick) return defer(operation, link->forwarding_tick - tick_);
+    link = choose_forwarder(operation);
+  }
   enqueue_operation(link, operation);
 }
 

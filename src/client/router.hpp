@@ -99,6 +99,7 @@ class Router final : private MessageHandler {
     // When the last ping was sent, and the last one that has been answered.
     uint64_t ping_tick = 0;
     uint64_t answered_ping_tick = 0;
+    uint64_t forwarding_tick = 0;  // Until then, a failed link's operations wait for a new map.
     FlowTable flows;
     IntrusiveList<Flow, &Flow::ready_hook>
         ready_flows;         // Waiting for `credit`, in round-robin order.

@@ -125,6 +125,11 @@ void Router::handle_close(Channel& channel, int error) {
   if (link->has_replied) {
     disconnect(*link);
   } else {
+    // The process has probably exited, so a forwarder would only return the operations.
+    if (!link->has_failed() && (error == ECONNREFUSED || error == ECONNRESET) &&
+        is_rule_enabled("client.await_eviction")) {
+      link->forwarding_tick = tick_ + silence_ticks_ / 2;
+    }
     fail_link(*link);
   }
   route_deferred(tick_);

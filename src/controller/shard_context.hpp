@@ -24,6 +24,7 @@
 #include "controller/replication/mirror_server.hpp"
 #include "controller/replication/peer_link.hpp"
 #include "controller/replication/sync_scheduler.hpp"
+#include "controller/replication/write_through_pacer.hpp"
 #include "controller/request/challenge_table.hpp"
 #include "controller/request/extent_listing.hpp"
 #include "controller/request/request_admission.hpp"
@@ -125,6 +126,7 @@ struct ShardContext {
   std::deque<std::function<bool()>> unfinished_steps;
   DestageScheduler destage_scheduler{*this};
   SyncScheduler sync_scheduler{*this};
+  WriteThroughPacer write_through_pacer{*this};
   ShardFlusher flusher{*this};
   FlushCoordinator flush_coordinator{*this};
   ListingQueue listing_queue{*this};

@@ -65,6 +65,7 @@ class PoolClient {
   // ping, since the replica defers that unless the map shows a host.
   void confirm_sole_replica(RoutingKey key);
 
+  [[nodiscard]] bool is_idle() const { return operations_.empty(); }
   // Whether a replica of the key's base slice is full.
   [[nodiscard]] bool is_full(RoutingKey key) const;
 

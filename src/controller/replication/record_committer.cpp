@@ -212,6 +212,7 @@ std::vector<LogRecord*> RecordCommitter::select_records(const VolumeQueue& queue
 
 void RecordCommitter::write_through(VolumeId volume_id, VolumeQueue& queue) {
   while (queue.sent_count < queue.records.size() && writer_.can_send()) {
+    if (!home_.shard.write_through_pacer.try_send(home_.get_home())) return;
     const std::vector<LogRecord*> records = select_records(queue, queue.sent_count);
     if (records.empty()) return;
     // The pool may get a trim without the lock that precedes it, so a recovery must keep that lock.

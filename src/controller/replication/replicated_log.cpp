@@ -279,7 +279,8 @@ uint64_t ReplicatedLog::get_confirmed_read_sequence() const {
 
 void ReplicatedLog::confirm_with_pool() {
   if (home_.has_mirror() || is_confirming_with_pool_ || home_.is_pool_backing_off() ||
-      pool_confirmed_read_sequence_ == last_read_sequence_) {
+      pool_confirmed_read_sequence_ == last_read_sequence_ ||
+      !home_.shard.write_through_pacer.try_send(home_.get_home())) {
     return;
   }
   const auto handle_reply = [this, sequence = last_read_sequence_](PoolStatus status, ByteSpan) {

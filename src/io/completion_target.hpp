@@ -2,16 +2,10 @@
 
 #include <cstdint>
 
-#include "base/bytes.hpp"
-#include "base/prefetch.hpp"
-
 namespace symblock {
 
 // The tag of Ring::add_receive's completions. No other operation may use it.
 inline constexpr unsigned kReceiveTag = 7;
-// Likewise for Ring::add_datagram_receive, whose completions are reported with kReceiveTag.
-inline constexpr unsigned kDatagramReceiveTag = 6;
-inline constexpr unsigned kPriorityReceiveTag = 5;
 
 // Stays alive until all of its operations have completed or the ring has been destroyed.
 class CompletionTarget {
@@ -19,8 +13,6 @@ class CompletionTarget {
   virtual ~CompletionTarget() = default;
   // `tag` is the value given to Ring::add_operation. `result` and `flags` are the CQE's.
   virtual void handle_completion(unsigned tag, int result, uint32_t flags) = 0;
-  // Precedes the batch's calls of handle_completion, for each received datagram buffer.
-  virtual void prefetch_datagram(ByteSpan /*buffer*/, PrefetchStage /*stage*/) {}
 
  private:
   friend class ReceiveScheduler;

@@ -39,6 +39,8 @@ class DatagramSocket {
   // the MTU is lost, and so may the next one to the same destination be, unless it is larger.
   virtual std::byte* append_datagram(const DatagramAddress& destination, size_t size) = 0;
   virtual void request_output() = 0;
+  // While this is false, a busy reactor may receive a datagram a few milliseconds late.
+  virtual void set_input_expected(bool /*is_expected*/) {}
   // Lets datagrams whose byte at `offset` is at least `min_value` bypass a backlog of the others.
   // Requires a socket with a fixed port. A datagram's first byte should identify its flow.
   virtual void prioritize_datagrams(uint32_t /*offset*/, uint8_t /*min_value*/) {}

@@ -1,14 +1,10 @@
 #include "io/receive_buffers.hpp"
 
-#include <sys/mman.h>
-
 #include <algorithm>
 #include <atomic>
 #include <bit>
 #include <cerrno>
 #include <utility>
-
-#include "base/resource_shortage.hpp"
 
 namespace symblock {
 namespace {
@@ -17,8 +13,6 @@ constexpr uint32_t kMaxCount = 16384;
 constexpr uint32_t kMinTargetCount = 64;
 // The target count halves after this many consecutive batches that used at most a quarter of it.
 constexpr uint32_t kSmallBatchLimit = 256;
-// Keeps the first bytes of different buffers out of the same sets of the processor's cache.
-constexpr size_t kPaddingSize = 4096 + 256;
 
 }  // namespace
 
@@ -29,23 +23,15 @@ Result<std::unique_ptr<ReceiveBuffers>> ReceiveBuffers::create(uint32_t max_coun
                       "to {}, and receive_buffer_size {} must be positive",
                       max_count, kMaxCount, size);
   }
-  const size_t mapping_size = max_count * (sizeof(io_uring_buf) + size + kPaddingSize);
-  void* address =
-      mmap(nullptr, mapping_size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (address == MAP_FAILED) {
-    return make_error(ENOMEM, "cannot allocate {} bytes of receive buffers: {}", mapping_size,
-                      describe_system_error(ENOMEM));
-  }
-  madvise(address, mapping_size, MADV_HUGEPAGE);
-  // More buffers come into use during a backlog, when a fault of a huge page hurts most: in a
-  // virtual machine it may take 10 ms.
-  madvise(address, mapping_size, MADV_POPULATE_WRITE);
-  return std::unique_ptr<ReceiveBuffers>(
-      new ReceiveBuffers({static_cast<std::byte*>(address), mapping_size}, max_count, size));
+  return BufferMapping::create(max_count * sizeof(io_uring_buf), max_count, size)
+      .map([&](BufferMapping mapping) {
+        return std::unique_ptr<ReceiveBuffers>(
+            new ReceiveBuffers(std::move(mapping), max_count, size));
+      });
 }
 
-ReceiveBuffers::ReceiveBuffers(MutableByteSpan mapping, uint32_t max_count, uint32_t size)
-    : mapping_(mapping),
+ReceiveBuffers::ReceiveBuffers(BufferMapping mapping, uint32_t max_count, uint32_t size)
+    : mapping_(std::move(mapping)),
       max_count_(max_count),
       size_(size),
       target_count_(std::min(max_count, kMinTargetCount)) {
@@ -53,25 +39,19 @@ ReceiveBuffers::ReceiveBuffers(MutableByteSpan mapping, uint32_t max_count, uint
   provide_buffers();
 }
 
-ReceiveBuffers::~ReceiveBuffers() { munmap(mapping_.data(), mapping_.size()); }
-
 io_uring_buf_reg ReceiveBuffers::get_registration() const {
   io_uring_buf_reg registration{};
-  registration.ring_addr = reinterpret_cast<uint64_t>(mapping_.data());
+  registration.ring_addr = reinterpret_cast<uint64_t>(mapping_.get_header());
   registration.ring_entries = max_count_;
   return registration;
 }
 
-std::byte* ReceiveBuffers::get_address(uint16_t buffer_id) const {
-  return mapping_.data() + max_count_ * sizeof(io_uring_buf) + buffer_id * (size_ + kPaddingSize);
-}
-
 // liburing 2.3's io_uring_buf_ring has the wrong layout in C++, so this fills the entries directly.
 void ReceiveBuffers::provide_buffers() {
-  auto* entries = reinterpret_cast<io_uring_buf*>(mapping_.data());
+  auto* entries = reinterpret_cast<io_uring_buf*>(mapping_.get_header());
   for (; max_count_ - spare_ids_.size() < target_count_; spare_ids_.pop_back()) {
     io_uring_buf& entry = entries[ring_tail_++ & (max_count_ - 1)];
-    entry.addr = reinterpret_cast<uint64_t>(get_address(spare_ids_.back()));
+    entry.addr = reinterpret_cast<uint64_t>(mapping_.get_buffer(spare_ids_.back()));
     entry.len = size_;
     entry.bid = spare_ids_.back();
   }

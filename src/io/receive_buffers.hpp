@@ -8,22 +8,18 @@
 #include <memory>
 #include <vector>
 
-#include "base/bytes.hpp"
-#include "base/result.hpp"
+#include "io/buffer_mapping.hpp"
 
 namespace symblock {
 
 class ReceiveBuffers {
  public:
   static Result<std::unique_ptr<ReceiveBuffers>> create(uint32_t max_count, uint32_t size);
-  ReceiveBuffers(const ReceiveBuffers&) = delete;
-  ReceiveBuffers& operator=(const ReceiveBuffers&) = delete;
-  ~ReceiveBuffers();
 
   [[nodiscard]] io_uring_buf_reg get_registration() const;
   [[nodiscard]] uint32_t get_max_count() const { return max_count_; }
   [[nodiscard]] MutableByteSpan get_bytes(uint16_t buffer_id, size_t size) const {
-    return {get_address(buffer_id), size};
+    return {mapping_.get_buffer(buffer_id), size};
   }
 
   // The kernel has filled the buffer, and its contents are no longer needed.
@@ -32,11 +28,10 @@ class ReceiveBuffers {
   void finish_batch(bool is_starved);
 
  private:
-  ReceiveBuffers(MutableByteSpan mapping, uint32_t max_count, uint32_t size);
-  [[nodiscard]] std::byte* get_address(uint16_t buffer_id) const;
+  ReceiveBuffers(BufferMapping mapping, uint32_t max_count, uint32_t size);
   void provide_buffers();
 
-  MutableByteSpan mapping_;  // The kernel's ring, and then the buffers.
+  BufferMapping mapping_;  // The kernel's ring, and then the buffers.
   uint32_t max_count_;
   uint32_t size_;
   std::vector<uint16_t> spare_ids_;  // The last one was used most recently.

@@ -12,10 +12,6 @@ namespace {
 
 constexpr uint32_t kMinCompletionQueueSize = 256;
 constexpr uint64_t kTagMask = 7;
-// Limits a batch to about 2 ms of requests, so that a backlog does not delay mirroring or timers.
-constexpr uint32_t kDatagramBufferCount = 128;
-constexpr uint32_t kPriorityBufferCount = 2 * kDatagramBufferCount;
-constexpr uint32_t kDatagramBufferSize = 64 * 1024;  // UDP GRO joins datagrams up to this size.
 
 uint64_t encode_user_data(const CompletionTarget* target, unsigned tag) {
   return reinterpret_cast<uint64_t>(target) | tag;
@@ -77,9 +73,6 @@ Ring::~Ring() {
   // Closing a ring is asynchronous, so the buffers are withdrawn first. On another thread than the
   // bound one this fails, but then nothing runs the deferred receives either.
   io_uring_unregister_buf_ring(&ring_, 0);
-  for (const int tag : {kDatagramReceiveTag, kPriorityReceiveTag}) {
-    if (datagram_buffers_[tag]) io_uring_unregister_buf_ring(&ring_, tag);
-  }
   io_uring_queue_exit(&ring_);
 }
 
@@ -99,28 +92,6 @@ void Ring::add_receive(CompletionTarget& target, int descriptor, bool is_multish
   if (is_multishot) entry->ioprio |= IORING_RECV_MULTISHOT;
   entry->flags |= IOSQE_BUFFER_SELECT;
   entry->buf_group = 0;
-}
-
-Result<void> Ring::create_datagram_buffers(unsigned tag) {
-  if (datagram_buffers_[tag]) return {};
-  auto buffers = ReceiveBuffers::create(
-      tag == kPriorityReceiveTag ? kPriorityBufferCount : kDatagramBufferCount,
-      kDatagramBufferSize);
-  if (!buffers) return tl::unexpected(buffers.error());
-  io_uring_buf_reg registration = (*buffers)->get_registration();
-  registration.bgid = tag;
-  const int result = io_uring_register_buf_ring(&ring_, &registration, 0);
-  if (result < 0) return make_setup_error(-result);
-  datagram_buffers_[tag] = std::move(*buffers);
-  return {};
-}
-
-void Ring::add_datagram_receive(CompletionTarget& target, unsigned tag, int descriptor,
-                                const msghdr& layout) {
-  io_uring_sqe* entry = add_operation(&target, tag);
-  io_uring_prep_recvmsg_multishot(entry, descriptor, const_cast<msghdr*>(&layout), 0);
-  entry->flags |= IOSQE_BUFFER_SELECT;
-  entry->buf_group = tag;
 }
 
 void Ring::cancel_operation(CompletionTarget& target, unsigned tag) {
@@ -177,31 +148,13 @@ void Ring::copy_completions() {
   io_uring_cq_advance(&ring_, count);
 }
 
-void Ring::prefetch_datagrams(PrefetchStage stage) {
-  for (const Completion& completion : completions_) {
-    if ((completion.user_data & kTagMask) != kDatagramReceiveTag ||
-        (completion.flags & IORING_CQE_F_BUFFER) == 0 || completion.result < 0) {
-      continue;
-    }
-    const uint16_t buffer_id = completion.flags >> IORING_CQE_BUFFER_SHIFT;
-    decode_target(completion.user_data)
-        ->prefetch_datagram(
-            get_datagram_buffers(kDatagramReceiveTag).get_bytes(buffer_id, completion.result),
-            stage);
-  }
-}
-
 void Ring::dispatch_completions() {
-  prefetch_datagrams(PrefetchStage::kEntries);
-  prefetch_datagrams(PrefetchStage::kObjects);
   while (next_index_ < completions_.size()) {
     const Completion completion = completions_[next_index_++];
     CompletionTarget* target = decode_target(completion.user_data);
     if (target == nullptr) continue;
     if (const unsigned tag = completion.user_data & kTagMask; tag == kReceiveTag) {
       receive_scheduler_.dispatch_completion(*target, completion.result, completion.flags);
-    } else if (tag >= kPriorityReceiveTag) {
-      datagram_scheduler_.dispatch_completion(*target, completion.result, completion.flags);
     } else {
       target->handle_completion(tag, completion.result, completion.flags);
     }
@@ -210,11 +163,6 @@ void Ring::dispatch_completions() {
   next_index_ = 0;
   buffers_->finish_batch(receive_scheduler_.has_starved_targets());
   receive_scheduler_.dispatch_starved();
-  has_unread_datagrams_ = datagram_scheduler_.has_starved_targets();
-  for (const unsigned tag : {kDatagramReceiveTag, kPriorityReceiveTag}) {
-    if (datagram_buffers_[tag]) datagram_buffers_[tag]->finish_batch(has_unread_datagrams_);
-  }
-  datagram_scheduler_.dispatch_starved();
 }
 
 void Ring::discard_completion(const CompletionTarget& target) {

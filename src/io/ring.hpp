@@ -3,7 +3,6 @@
 
 #include <liburing.h>
 
-#include <array>
 #include <cstdint>
 #include <memory>
 #include <span>
@@ -22,16 +21,10 @@ class Ring {
   Ring& operator=(const Ring&) = delete;
   ~Ring();
 
-  // Returns an entry for an io_uring_prep_* call. `tag` is below kPriorityReceiveTag. With a null
+  // Returns an entry for an io_uring_prep_* call. `tag` is below kReceiveTag. With a null
   // `target`, the completion is dropped.
   io_uring_sqe* add_operation(CompletionTarget* target, unsigned tag = 0);
   void add_receive(CompletionTarget& target, int descriptor, bool is_multishot);
-  // Must precede add_datagram_receive with `tag`, which is kDatagramReceiveTag or
-  // kPriorityReceiveTag. Has no effect the second time.
-  Result<void> create_datagram_buffers(unsigned tag);
-  // Multishot. `layout` has the sizes of the address and of the control data.
-  void add_datagram_receive(CompletionTarget& target, unsigned tag, int descriptor,
-                            const msghdr& layout);
   void cancel_operation(CompletionTarget& target, unsigned tag);
 
   // Submits the added operations.
@@ -42,8 +35,6 @@ class Ring {
   // Whether collect_completions would find something. Makes no system call.
   [[nodiscard]] bool has_kernel_events() const;
   void dispatch_completions();
-  // Whether a datagram receive of the last dispatch_completions found no free buffer.
-  [[nodiscard]] bool has_unread_datagrams() const { return has_unread_datagrams_; }
   // Waits for the only operation of `target` and drops its completion. Others stay collected.
   void discard_completion(const CompletionTarget& target);
 
@@ -53,9 +44,6 @@ class Ring {
   }
   void release_receive_buffer(uint32_t flags) {
     buffers_->release_buffer(flags >> IORING_CQE_BUFFER_SHIFT);
-  }
-  [[nodiscard]] ReceiveBuffers& get_datagram_buffers(unsigned tag) const {
-    return *datagram_buffers_[tag];
   }
 
  private:
@@ -68,21 +56,15 @@ class Ring {
   explicit Ring(std::unique_ptr<ReceiveBuffers> buffers) : buffers_(std::move(buffers)) {}
   void enable_ring();
   void copy_completions();
-  void prefetch_datagrams(PrefetchStage stage);
 
   io_uring ring_{};
   bool is_initialized_ = false;
   bool is_enabled_ = false;
-  bool has_unread_datagrams_ = false;
   // Copied out of the ring, so that a callback can wait for further completions.
   std::vector<Completion> completions_;
   size_t next_index_ = 0;
   ReceiveScheduler receive_scheduler_;
   std::unique_ptr<ReceiveBuffers> buffers_;
-  ReceiveScheduler datagram_scheduler_;
-  // By tag, which is also the ID of the buffer group. With shared buffers, a backlog of requests
-  // would delay prioritized datagrams by many batches (journal/takeover-overload.md).
-  std::array<std::unique_ptr<ReceiveBuffers>, kReceiveTag> datagram_buffers_;
 };
 
 }  // namespace symblock

@@ -1,8 +1,5 @@
 // Datagram sockets. One consists of as many kernel sockets as its buffer size requires.
-#include <netinet/udp.h>
-
 #include <algorithm>
-#include <cerrno>
 #include <cstring>
 #include <utility>
 #include <vector>
@@ -17,34 +14,27 @@ constexpr size_t kMaxSocketCount = 32;
 // A fixed port has one more socket, for prioritized datagrams, per this many.
 constexpr size_t kPrioritySocketRatio = 4;
 
-// What a multishot recvmsg puts before the payload.
-struct ReceivePrefix {
-  io_uring_recvmsg_out sizes{};
-  IpSocketAddress name{};
-  alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof(int))> control{};  // Only UDP_GRO.
-};
-
-constexpr msghdr kReceiveLayout{
-    .msg_namelen = offsetof(ReceivePrefix, control) - offsetof(ReceivePrefix, name),
-    .msg_controllen = sizeof(ReceivePrefix::control)};
-
 class SocketGroup final : public UringSocket {
  public:
   // The sockets after the first `normal_count` are for prioritized datagrams.
   SocketGroup(UringLoop& loop, std::vector<FileDescriptor> sockets, size_t normal_count,
               DatagramHandler& handler)
       : loop_(loop), handler_(&handler), send_descriptor_(sockets.front().get()) {
-    receivers_.reserve(sockets.size());
+    sockets_.reserve(sockets.size());
     for (FileDescriptor& socket : sockets) {
-      receivers_.emplace_back(
-          *this, std::move(socket),
-          receivers_.size() < normal_count ? kDatagramReceiveTag : kPriorityReceiveTag);
+      loop_.get_datagram_input().add_socket(sockets_.emplace_back(
+          loop_.get_datagram_input(), std::move(socket), handler, sockets_.size() >= normal_count));
     }
-    loop_.schedule_socket(*this);
   }
 
   [[nodiscard]] UringLoop& get_loop() const { return loop_; }
-  void shut_down() { handler_ = nullptr; }
+  void shut_down() {
+    handler_ = nullptr;
+    for (DatagramInput::Socket& socket : sockets_) loop_.get_datagram_input().remove_socket(socket);
+  }
+  void set_input_expected(bool is_expected) {
+    for (DatagramInput::Socket& socket : sockets_) socket.is_input_expected = is_expected;
+  }
   std::byte* append_datagram(const DatagramAddress& destination, size_t size) {
     return loop_.get_datagram_output().append_datagram(send_descriptor_, destination, size);
   }
@@ -54,7 +44,7 @@ class SocketGroup final : public UringSocket {
   }
 
   void prioritize_datagrams(uint32_t normal_count, uint32_t offset, uint8_t min_value) const {
-    steer_datagrams(send_descriptor_, normal_count, receivers_.size() - normal_count, offset,
+    steer_datagrams(send_descriptor_, normal_count, sockets_.size() - normal_count, offset,
                     min_value);
   }
 
@@ -65,83 +55,22 @@ class SocketGroup final : public UringSocket {
   }
 
   void add_operations() override {
-    if (handler_ != nullptr && receiving_count_ == receivers_.size()) return;
-    for (Receiver& receiver : receivers_) {
-      if (handler_ != nullptr) {
-        start_receiving(receiver);
-      } else if (receiver.is_receiving) {
-        loop_.get_ring().cancel_operation(receiver, receiver.receive_tag);
-      }
+    if (handler_ != nullptr) return;
+    for (DatagramInput::Socket& socket : sockets_) {
+      if (socket.is_polled) loop_.get_ring().cancel_operation(socket, /*tag=*/0);
     }
   }
 
-  [[nodiscard]] bool has_operations() const override { return receiving_count_ != 0; }
+  [[nodiscard]] bool has_operations() const override {
+    return std::ranges::any_of(sockets_, &DatagramInput::Socket::is_polled);
+  }
 
  private:
-  struct Receiver final : CompletionTarget {
-    Receiver(SocketGroup& owner, FileDescriptor descriptor, unsigned tag)
-        : group(&owner), socket(std::move(descriptor)), receive_tag(tag) {}
-    void handle_completion(unsigned /*tag*/, int result, uint32_t flags) override {
-      group->complete_receive(*this, result, flags);
-    }
-    void prefetch_datagram(ByteSpan buffer, PrefetchStage stage) override {
-      if (group->handler_ == nullptr || buffer.size() <= sizeof(ReceivePrefix)) return;
-      group->handler_->prefetch_datagram(buffer.subspan(sizeof(ReceivePrefix)), stage);
-    }
-
-    SocketGroup* group;
-    FileDescriptor socket;
-    unsigned receive_tag;
-    bool is_receiving = false;
-  };
-
-  void start_receiving(Receiver& receiver) {
-    if (std::exchange(receiver.is_receiving, true)) return;
-    ++receiving_count_;
-    loop_.get_ring().add_datagram_receive(receiver, receiver.receive_tag, receiver.socket.get(),
-                                          kReceiveLayout);
-  }
-
-  void complete_receive(Receiver& receiver, int result, uint32_t flags) {
-    if ((flags & IORING_CQE_F_MORE) == 0) {
-      receiver.is_receiving = false;
-      --receiving_count_;
-      loop_.schedule_socket(*this);
-    }
-    // At once, which keeps the order that the ReceiveScheduler chose.
-    if (result == -ENOBUFS && handler_ != nullptr) start_receiving(receiver);
-    if ((flags & IORING_CQE_F_BUFFER) == 0) return;
-    ReceiveBuffers& buffers = loop_.get_ring().get_datagram_buffers(receiver.receive_tag);
-    const uint16_t buffer_id = flags >> IORING_CQE_BUFFER_SHIFT;
-    if (std::cmp_greater(result, sizeof(ReceivePrefix))) {
-      const ByteSpan bytes = buffers.get_bytes(buffer_id, result);
-      ReceivePrefix prefix;
-      std::memcpy(&prefix, bytes.data(), sizeof prefix);
-      deliver_datagrams(prefix, bytes.subspan(sizeof prefix));
-    }
-    buffers.release_buffer(buffer_id);
-  }
-
-  // The kernel may have joined several datagrams of one sender (UDP GRO).
-  void deliver_datagrams(const ReceivePrefix& prefix, ByteSpan bytes) {
-    loop_.record_input();
-    const DatagramAddress source = decode_address(prefix.name);
-    const size_t segment_size = prefix.sizes.controllen == 0
-                                    ? bytes.size()
-                                    : load_value<int>(prefix.control.data() + CMSG_LEN(0));
-    while (!bytes.empty() && handler_ != nullptr) {
-      const size_t size = std::min(segment_size, bytes.size());
-      handler_->handle_datagram(source, bytes.first(size));
-      bytes = bytes.subspan(size);
-    }
-  }
-
   UringLoop& loop_;
   DatagramHandler* handler_;  // Null once the socket is retired.
   int send_descriptor_;
   bool is_output_requested_ = false;
-  size_t receiving_count_ = 0;
-  std::vector<Receiver> receivers_;
+  std::vector<DatagramInput::Socket> sockets_;
 };
 
 class UringDatagramSocket final : public DatagramSocket {
@@ -158,12 +87,13 @@ class UringDatagramSocket final : public DatagramSocket {
     return group_->append_datagram(destination, size);
   }
   void request_output() override { group_->request_output(); }
+  void set_input_expected(bool is_expected) override { group_->set_input_expected(is_expected); }
   void prioritize_datagrams(uint32_t offset, uint8_t min_value) override {
     group_->prioritize_datagrams(normal_count_, offset, min_value);
   }
   [[nodiscard]] size_t get_buffer_size() const override { return buffer_size_; }
   [[nodiscard]] bool has_backlog() const override {
-    return group_->get_loop().get_ring().has_unread_datagrams();
+    return group_->get_loop().get_datagram_input().has_backlog();
   }
 
  private:
@@ -184,8 +114,9 @@ Result<DatagramAddress> UringLoop::make_datagram_address(const Endpoint& endpoin
 
 Result<std::unique_ptr<DatagramSocket>> UringLoop::open_datagram_socket(
     const DatagramAddress& address, size_t buffer_size, DatagramHandler& handler) {
-  Result<void> result = ring_->create_datagram_buffers(kDatagramReceiveTag);
-  if (result && address.port != 0) result = ring_->create_datagram_buffers(kPriorityReceiveTag);
+  Result<void> result = datagram_input_.allocate_buffers(/*is_prioritized=*/false);
+  if (result && address.port != 0)
+    result = datagram_input_.allocate_buffers(/*is_prioritized=*/true);
   if (!result) return tl::unexpected(result.error());
   const int limit = options_.socket_buffer_size;
   // The kernel doubles the requested size.

@@ -117,29 +117,39 @@ bool UringLoop::has_pending_work() const {
 void UringLoop::wait_for_events(Duration timeout) {
   Timestamp time = read_clock();
   const Timestamp deadline = std::min(time + timeout, timers_.get_next_deadline());
-  const auto is_ready = [&] { return has_pending_work() || time >= deadline; };
   const Timestamp poll_deadline = std::min(deadline, polling_policy_.get_poll_deadline(time));
+  const bool has_datagrams = datagram_input_.receive_datagrams(time);
+  const auto is_ready = [&] { return has_datagrams || has_pending_work() || time >= deadline; };
   if (is_ready() || poll_deadline > time) {
     ring_->collect_completions(Duration::zero());
     if (is_ready()) return;
-    time = poll_for_events(time, poll_deadline);
+    if (poll_for_events(time, poll_deadline) || is_ready()) {
+      return ring_->collect_completions(Duration::zero());
+    }
   }
-  ring_->collect_completions(is_ready() ? Duration::zero() : deadline - time);
+  datagram_input_.poll_sockets();
+  ring_->collect_completions(deadline - time);
 }
 
-Timestamp UringLoop::poll_for_events(Timestamp time, Timestamp deadline) {
+bool UringLoop::poll_for_events(Timestamp& time, Timestamp deadline) {
   const long preemption_count = count_preemptions();
-  while (time < deadline && !ring_->has_kernel_events() && !posted_tasks_.has_tasks()) {
+  while (time < deadline) {
     sched_yield();
     const Timestamp previous_time = std::exchange(time, read_clock());
     // Time that an interrupt or the hypervisor took would be lost to a sleeping thread as well.
     if (time - previous_time > kMaxYieldTime && count_preemptions() != preemption_count) {
       polling_policy_.record_contention(time, time - previous_time);
-      break;
+      return false;
     }
     idle_poll_time_ += time - previous_time;
+    if (datagram_input_.receive_datagrams(time) || ring_->has_kernel_events() ||
+        posted_tasks_.has_tasks()) {
+      return true;
+    }
+    // Submits the polls of sockets that have become idle.
+    ring_->submit_operations();
   }
-  return time;
+  return false;
 }
 
 void UringLoop::handle_batch() {
@@ -147,6 +157,7 @@ void UringLoop::handle_batch() {
   direct_input_size_ = 0;
   // Input comes before timers, so that a timeout never fires for a reply that has arrived.
   ring_->dispatch_completions();
+  if (datagram_input_.dispatch_datagrams(batch_time_)) has_input_ = true;
   if (posted_tasks_.has_tasks()) {
     has_input_ = true;
     for (Task& task : posted_tasks_.take_tasks()) std::exchange(task, nullptr)();

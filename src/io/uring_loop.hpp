@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/file_descriptor.hpp"
+#include "io/datagram_input.hpp"
 #include "io/datagram_output.hpp"
 #include "io/output_queue.hpp"
 #include "io/polling_policy.hpp"
@@ -77,6 +78,7 @@ class UringLoop final : public UringReactor, private CompletionTarget {
 
   [[nodiscard]] Ring& get_ring() const { return *ring_; }
   [[nodiscard]] const UringOptions& get_options() const { return options_; }
+  [[nodiscard]] DatagramInput& get_datagram_input() { return datagram_input_; }
   [[nodiscard]] DatagramOutput& get_datagram_output() { return datagram_output_; }
   [[nodiscard]] ChunkPool& get_chunk_pool() { return chunk_pool_; }
   [[nodiscard]] TurnQueue& get_turn_queue() { return turn_queue_; }
@@ -97,8 +99,8 @@ class UringLoop final : public UringReactor, private CompletionTarget {
   void handle_completion(unsigned tag, int result, uint32_t flags) override;
   [[nodiscard]] bool has_pending_work() const;
   void wait_for_events(Duration timeout);
-  // Returns the time at which it found events or stopped polling.
-  Timestamp poll_for_events(Timestamp time, Timestamp deadline);
+  // Returns whether it found events, and advances `time` to when it stopped.
+  bool poll_for_events(Timestamp& time, Timestamp deadline);
   void handle_batch();
   void finish_batch();
   void publish_busy_time();
@@ -112,6 +114,7 @@ class UringLoop final : public UringReactor, private CompletionTarget {
   std::vector<UringSocket*> scheduled_sockets_;
   std::vector<std::unique_ptr<UringSocket>> retired_sockets_;
   std::unique_ptr<Ring> ring_;  // Destroyed before the sockets' buffers.
+  DatagramInput datagram_input_{*ring_};
   HookList hooks_;
   std::mt19937_64 random_;
 

@@ -49,6 +49,7 @@ DatagramSocket* DatagramRequester::get_or_open_socket(bool is_ipv6) {
     return nullptr;
   }
   socket = std::move(*result);
+  socket->set_input_expected(timed_count_ != 0);
   max_timed_count_ = get_frame_capacity(*socket);
   return socket.get();
 }
@@ -174,6 +175,7 @@ void DatagramRequester::produce_output() {
     if (const IndexSet slots = send_unsent_frames(link, *link.socket); !slots.empty()) {
       if (link.timed_slots.empty()) timed_links_.push_back(link);
       link.timed_slots.bits |= slots.bits;
+      if (timed_count_ == 0) set_input_expected(true);
       timed_count_ += slots.size();
       get_metrics().sent_request_count += slots.size();
       advance_alarm(now + get_timeout(link, /*query_count=*/0));
@@ -236,8 +238,15 @@ void DatagramRequester::stop_timing(Link& link, uint8_t slot_index) {
   if (!link.timed_slots.erase(slot_index)) return;
   if (link.timed_slots.empty()) link.timer_hook.unlink();
   if (--timed_count_ != 0) return;
+  set_input_expected(false);
   alarm_time_ = Timestamp::max();
   alarm_->cancel();
+}
+
+void DatagramRequester::set_input_expected(bool is_expected) {
+  for (const std::unique_ptr<DatagramSocket>& socket : sockets_) {
+    if (socket) socket->set_input_expected(is_expected);
+  }
 }
 
 void DatagramRequester::advance_alarm(Timestamp deadline) {

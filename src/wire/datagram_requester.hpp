@@ -69,6 +69,7 @@ class DatagramRequester final : private DatagramEndpoint {
   static bool is_awaited(const Link& link, uint8_t slot_index, uint64_t sequence);
   void finish_request(Link& link, uint8_t slot_index);
   void stop_timing(Link& link, uint8_t slot_index);
+  void set_input_expected(bool is_expected);
   void advance_alarm(Timestamp deadline);
   void handle_alarm();
   void check_request(Link& link, uint8_t slot_index);

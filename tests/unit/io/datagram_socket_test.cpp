@@ -108,6 +108,36 @@ TEST_F(DatagramSocketTest, BurstBeyondOneKernelBufferArrivesInBoundedBatches) {
   EXPECT_TRUE(wait_for_datagrams(server, senders.size()));
 }
 
+TEST_F(DatagramSocketTest, HostReceivesItsWholeBacklogInOneBatch) {
+  std::deque<DatagramRecorder> senders(100);
+  for (DatagramRecorder& sender : senders) ASSERT_TRUE(open_socket(sender, {address.ip}));
+  const auto host_reactor = UringReactor::create().value();
+  // Unlike a shard's reactor, this one has no socket with a fixed port.
+  DatagramRecorder receiver;
+  receiver.socket = host_reactor->open_datagram_socket({address.ip}, kBufferSize, receiver).value();
+  receiver.send_datagram(address, ByteVector(1));
+  host_reactor->run_once({});
+  ASSERT_TRUE(wait_for_datagrams(server, 1));
+  for (const DatagramRecorder& sender : senders) {
+    // Ascending sizes cannot share a send.
+    for (const size_t size : {1, 2}) sender.send_datagram(server.last_source, ByteVector(size));
+  }
+  reactor->run_once({});
+  host_reactor->run_once({});
+  EXPECT_EQ(receiver.datagrams.size(), 2 * senders.size());
+}
+
+TEST_F(DatagramSocketTest, UnexpectedDatagramsArriveInABusyAndInASleepingLoop) {
+  server.socket->set_input_expected(false);
+  client.send_datagram(address, ByteVector(1));
+  const Timestamp deadline = reactor->get_time() + std::chrono::seconds(10);
+  while (server.datagrams.empty() && reactor->get_time() < deadline) reactor->run_once({});
+  EXPECT_EQ(server.datagrams.size(), 1);
+  client.send_datagram(address, ByteVector(1));
+  reactor->run_once(std::chrono::seconds(10));
+  EXPECT_EQ(server.datagrams.size(), 2);
+}
+
 TEST_F(DatagramSocketTest, OutputIsProducedOncePerBatchWithARequest) {
   client.socket->request_output();
   client.socket->request_output();

@@ -15,7 +15,7 @@ constexpr Duration kMaxAckDelay = microseconds(500);
 constexpr size_t kMaxUnacknowledgedCount = 8;
 // TCP is cheaper for a larger frame or mean batch. The following frames use it too for kBulkTime.
 constexpr size_t kMaxFrameSize = size_t{20} << 10;
-constexpr size_t kMaxMeanBatchSize = size_t{12} << 10;
+constexpr size_t kMaxMeanBatchSize = size_t{32} << 10;
 constexpr Duration kBulkTime = milliseconds(5);
 // The few large batches after a stall leave the mean below kMaxMeanBatchSize.
 constexpr size_t kMeanBatchCount = 16;

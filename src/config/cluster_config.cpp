@@ -217,6 +217,7 @@ Result<ClusterConfig> load_cluster_config_without_key(const std::filesystem::pat
     read_entries(reader, "agent", config.agents, read_agent);
     reader.read_path("key_file", config.key_path);
     reader.read_boolean("trust_loopback_nbd", config.trusts_loopback_nbd);
+    reader.read_boolean("pin_shards", config.pins_shards);
     if (reader.has_key("preallocate_cache_images")) {
       reader.read_boolean("preallocate_cache_images", config.preallocates_cache_images.emplace());
     }
@@ -258,6 +259,7 @@ Result<void> save_cluster_config(const ClusterConfig& config, const std::filesys
   insert_entries(table, "agent", config.agents);
   table.insert("key_file", config.key_path.string());
   if (config.trusts_loopback_nbd) table.insert("trust_loopback_nbd", true);
+  if (!config.pins_shards) table.insert("pin_shards", false);
   if (config.preallocates_cache_images) {
     table.insert("preallocate_cache_images", *config.preallocates_cache_images);
   }

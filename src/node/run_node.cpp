@@ -22,6 +22,7 @@
 #include "node/cache_image.hpp"
 #include "node/cache_mapping.hpp"
 #include "node/cache_owner.hpp"
+#include "node/cpu_placement.hpp"
 #include "node/nbd_service.hpp"
 #include "node/node_runtime.hpp"
 #include "node/nvme_service.hpp"
@@ -141,6 +142,8 @@ Result<void> run_controller_shards(
 
 Result<void> serve_controller(const ClusterConfig& config, const ControllerConfig& controller,
                               const std::filesystem::path& storage_id_path) {
+  const std::vector<int> shard_cpus = choose_shard_cpus(config, controller.control_endpoint.host);
+  avoid_cpus(shard_cpus);
   // Declared first, so that the sockets close before the cache is unmapped.
   Result<std::unique_ptr<CacheMapping>> cache;
   auto created_runtime = NodeRuntime::create(config, controller, NodeRole::kController);
@@ -184,6 +187,11 @@ Result<void> serve_controller(const ClusterConfig& config, const ControllerConfi
     return map.version >= *written_version && (*cache)->get_history().is_admission_in_history(map);
   };
 
+  std::vector<FileDescriptor> cpu_claims(controller.shard_count);
+  (void)run_on_threads(runtime.get_shard_threads(), [&](UringReactor& /*reactor*/, uint32_t index) {
+    cpu_claims[index] = claim_cpu(shard_cpus);
+    return Result<void>();
+  });
   const Result<void> served =
       run_controller_shards(config, controller, storage_id_path, runtime, **cache,
                             identity->cache_id, is_cache_in_history);
@@ -319,6 +327,7 @@ Result<void> run_controller(const ClusterConfig& config, std::string_view name,
 Result<void> run_pool(const ClusterConfig& config, std::string_view name,
                       const std::filesystem::path& storage_id_path) {
   return get_config(config.pools, "pool", name).and_then([&](const auto* pool) {
+    avoid_cpus(choose_shard_cpus(config, pool->control_endpoint.host));
     return serve_pool(config, *pool, storage_id_path);
   });
 }
@@ -339,6 +348,7 @@ Result<void> run_host_agent(const ClientConfig& config, const NbdConfig& nbd,
 
 Result<void> run_etcd(const ClusterConfig& config, std::string_view name, bool is_bootstrap) {
   return get_config(config.etcd_members, "etcd", name).and_then([&](const auto* member) {
+    avoid_cpus(choose_shard_cpus(config, member->address));
     return execute_etcd(config, *member, is_bootstrap);
   });
 }

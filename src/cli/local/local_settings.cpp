@@ -70,11 +70,11 @@ uint32_t find_unused_number(const std::vector<Entry>& nodes, std::string_view ro
 
 void add_controllers(const LocalSettings& settings, ClusterConfig& config) {
   const uint32_t count = settings.controller_count.value_or(kDefaultControllerCount);
-  // Three quarters of the cores are left to hosts, pool nodes and the kernel's network stack.
+  // Half of the cores are left to hosts, pool nodes and the kernel's network stack.
   const auto max_shard_count = static_cast<uint32_t>(std::clamp<uint64_t>(
       settings.cache_size.value_or(UINT64_MAX) / (2 * kMinShardCacheSize), 1, 8));
   const uint32_t shard_count =
-      settings.shard_count.value_or(choose_thread_count(4 * count, max_shard_count));
+      settings.shard_count.value_or(choose_thread_count(2 * count, max_shard_count));
   const uint64_t cache_size = settings.cache_size.value_or(choose_cache_size(count, shard_count));
   for (uint32_t number = 1; number <= count; ++number) {
     append_controller(config, number, shard_count, cache_size, settings.serves_nvme);

@@ -1,0 +1,62 @@
+#include "node/cpu_placement.hpp"
+
+#include <gmock/gmock.h>
+#include <sched.h>
+
+#include <thread>
+
+#include "base/machine_resources.hpp"
+
+namespace symblock {
+namespace {
+
+std::vector<int> list_allowed_cpus() {
+  cpu_set_t mask;
+  EXPECT_EQ(sched_getaffinity(0, sizeof mask, &mask), 0);
+  std::vector<int> cpus;
+  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
+    if (CPU_ISSET(cpu, &mask)) cpus.push_back(cpu);
+  }
+  return cpus;
+}
+
+void add_placed_controller(ClusterConfig& config, const std::string& address,
+                           uint32_t shard_count) {
+  config.controllers.push_back({{.control_endpoint = {address, 1}, .shard_count = shard_count}});
+}
+
+TEST(CpuPlacement, ShardsOfOneAddressTakeAtMostHalfOfTheCpus) {
+  const uint32_t half_count = choose_thread_count(1, UINT32_MAX) / 2;
+  ClusterConfig config;
+  add_placed_controller(config, "192.0.2.1", half_count);
+  add_placed_controller(config, "192.0.2.2", half_count + 1);
+  EXPECT_THAT(
+      choose_shard_cpus(config, "192.0.2.1"),
+      testing::AllOf(testing::SizeIs(half_count), testing::IsSubsetOf(list_allowed_cpus())));
+  EXPECT_THAT(choose_shard_cpus(config, "192.0.2.2"), testing::IsEmpty());
+  EXPECT_THAT(choose_shard_cpus(config, "192.0.2.3"), testing::IsEmpty());
+  config.pins_shards = false;
+  EXPECT_THAT(choose_shard_cpus(config, "192.0.2.1"), testing::IsEmpty());
+}
+
+TEST(CpuPlacement, OnlyOneShardIsPinnedToACpuAtATime) {
+  const std::vector<int> allowed_cpus = list_allowed_cpus();
+  // A running cluster never claims the lowest CPU.
+  const std::vector<int> cpus{allowed_cpus.front()};
+  const auto start_shard = [&](const std::vector<int>& expected_cpus) {
+    FileDescriptor claim;
+    std::thread([&] {
+      avoid_cpus(cpus);
+      claim = claim_cpu(cpus);
+      EXPECT_EQ(list_allowed_cpus(), expected_cpus);
+    }).join();
+    return claim;
+  };
+  FileDescriptor claim = start_shard(cpus);
+  EXPECT_FALSE(start_shard(allowed_cpus).is_open());
+  claim = {};
+  EXPECT_TRUE(start_shard(cpus).is_open());
+}
+
+}  // namespace
+}  // namespace symblock

@@ -95,10 +95,14 @@ TEST_F(DatagramSocketTest, RefusedDatagramDoesNotStopTheBatch) {
 
 TEST_F(DatagramSocketTest, BurstBeyondOneKernelBufferArrivesInBoundedBatches) {
   EXPECT_GE(server.socket->get_buffer_size(), kBufferSize);
+  // As on a shard. Otherwise the kernel would also use the sockets for prioritized datagrams.
+  server.socket->prioritize_datagrams(1, 1);
   std::deque<DatagramRecorder> senders(250);
+  ByteVector bytes(4200);
   for (DatagramRecorder& sender : senders) {
     ASSERT_TRUE(open_socket(sender, {address.ip}));
-    sender.send_datagram(address, ByteVector(4200));
+    bytes.front() = std::byte(std::to_integer<int>(bytes.front()) + 1);  // The flow.
+    sender.send_datagram(address, bytes);
   }
   size_t previous_count = 0;
   const auto hook = reactor->add_batch_hook([&] {

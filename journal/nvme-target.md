@@ -14,7 +14,7 @@ But Linux repeats a write on another path at once, and nothing marks the repetit
 | Each association is a writer of [hold and confirm](hold-and-confirm.md), and an event request is its probe | Chosen. [The protocol](../docs/protocol.md#nvme-associations) has the rules. |
 
 `NvmeFailover.*` fails without the probe, and without the writer per association. The real-process test pauses a drained controller that is never evicted, and keeps
-its sockets open. Linux cannot do that, so a small host in Python does.
+its sockets open. Linux cannot do that, so a small host in Python does. With the probe removed from the program, the old data replaced the new in the first round.
 
 The specification masks a notice until the host has read its log page. Probes ignore the mask. Otherwise each would take two round trips, and
 Linux without native multipath, which never reads the ANA log, would get only one.
@@ -40,9 +40,27 @@ Linux without native multipath, which never reads the ANA log, would get only on
 
 - **Removing a namespace before adding its successor is enough.** Both have the volume's UUID, and Linux rejects the successor while *any* path has the old one. It does not scan
   again by itself, and no gateway knows the other paths. A new UUID would change the device's name, and differ between the hosts of a shared volume. Linux reads a namespace a second time
-  only if it accepts it, so a gateway repeats its notice until it sees that, at intervals that double up to 16 s.
+  only if it accepts it, so a gateway repeats its notice until it sees that, at intervals that double up to 16 s. Without that, Linux 6.1 logged "duplicate IDs" on all three paths and had no device after 20 s.
 - **Closing the connection refuses a host quickly.** While Linux connects, it notices a close only when a command times out. One refused `nvme connect` took 3 minutes. The target now answers with a status.
+- **A limit on connections without a Connect command protects the target.** It let one client keep every host out. The address with the most now loses its oldest.
 - **A multiplicative hash orders the controllers.** 100 hosts started with only 14 of 20 controllers. It is now XXH3.
+
+## Speed
+
+`symblock bench` with `--nvme` and with `--nbd` to both of 2 controllers, each with one shard and one thread for the protocol. Two load threads had 128 requests each, on 4 volumes with 128 MiB in all.
+Everything shared 8 cores of a busy machine, over loopback. Each figure is one run of 4 s.
+
+| Workload | NBD, k ops/s | NVMe/TCP, k ops/s |
+|---|---|---|
+| `vireo` | 99, 126, 128, 105, 116, 109 | 121, 231, 240, 231, 242, 191 |
+| `uniform` | 114, 128, 116 | 225, 205, 212 |
+| `vireo` on 256 volumes | 109 | 211 |
+
+The protocol's threads were busy or polling throughout, except in the first NVMe run, which used 38% of them. That did not recur, and its cause is unknown.
+The ratio of 1.8 to 2.1 between the medians includes the initiators: libnbd has one connection per volume, and may itself have been the limit. Nothing was tuned. A read's data is still copied into the output, and a large write's through the PDU buffer.
+
+With 4 controllers, runs of 24 s with a kill, a pause and a shutdown had no violation in 269,043 operations of `mixed`, `narrow-hot-spot` and `vireo-databases`.
+A paused controller stops round-robin for the initiator's timeout, because its path soon has all requests.
 
 ## Not done
 

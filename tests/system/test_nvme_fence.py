@@ -3,12 +3,13 @@
 import pytest
 
 from harness import wait_until
-from nvme_host import HOST_NQN, Path, StatusError
+from nvme_host import HOST_NQN, SET_FEATURES, Path, StatusError
 from volume_data import BLOCK_SIZE, LONG_FAILURE_TIMEOUT, open_disk, set_dirty_mark
 
 OLD_DATA, NEW_DATA = b"o" * BLOCK_SIZE, b"n" * BLOCK_SIZE
 # With Do Not Retry.
 INVALID_NAMESPACE, INVALID_HOST = 0x400b, 0x4184
+EVENT_CONFIGURATION_FEATURE, ANA_NOTICE_FLAG, ANA_NOTICE = 0x0b, 1 << 11, 0x0c0302
 
 
 def create_nvme_host(cluster):
@@ -72,6 +73,16 @@ def test_revoked_or_fenced_host_writes_through_no_path(start_cluster):
         with expect_status(INVALID_HOST):
             Path(cluster, name)
     assert open_disk(cluster, "disk").read(BLOCK_SIZE) == NEW_DATA
+
+
+def test_host_gets_an_ana_notice_before_a_controller_exits(start_cluster):
+    cluster = start_cluster(nvme="true")
+    create_nvme_host(cluster)
+    path = Path(cluster, "controller-1")
+    path.admin.send_command(SET_FEATURES, dwords=(EVENT_CONFIGURATION_FEATURE, ANA_NOTICE_FLAG, 0))
+    path.admin.receive_response()
+    cluster.terminate_nodes("controller-1")
+    assert path.admin.receive_response()[0] == ANA_NOTICE
 
 
 def test_deletions_refuse_a_connected_host(start_cluster):

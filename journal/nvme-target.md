@@ -62,6 +62,8 @@ The ratio of 1.8 to 2.1 between the medians includes the initiators: libnbd has 
 With 4 controllers, runs of 24 s with a kill, a pause and a shutdown had no violation in 269,043 operations of `mixed`, `narrow-hot-spot` and `vireo-databases`.
 A paused controller stops round-robin for the initiator's timeout, because its path soon has all requests.
 
+The fuzz target, with I/O, challenges and authentication, ran about 38,000 inputs in 10 minutes under ASan and UBSan without a finding.
+
 ## Not done
 
 Reservations, TLS, discovery on port 8009, and a target in the agent. Each host's session has its own connections to the shards, so requests of different hosts are not batched.

@@ -48,7 +48,7 @@ Result<HostView> make_host_view(const ClusterMap& map, const Node& node,
     view.secrets =
         derive_chap_secrets(derive_host_credential(node_credential, host.name, host.key_version));
   }
-  for (const Grant& grant : host.grants) {
+  for (const Grant& grant : host.grants | std::views::take(kMaxNamespaceCount)) {
     const Volume* volume = map.find_volume(grant.volume_id);
     if (volume == nullptr || grant.namespace_id == 0) continue;
     view.namespaces[grant.namespace_id] = {volume->id, volume->size, grant.is_writable};

@@ -86,7 +86,7 @@ class Target final : private Queue::Handler {
                                               const nvmf_connect_data& data);
   std::optional<Response> connect_io_queue(Queue& queue, const Command& command,
                                            const nvmf_connect_data& data);
-  void accept_queue(AssociationEntry& entry, Queue& queue, const Command& command);
+  void accept_queue(AssociationEntry& entry, Queue& queue, const Command& command) const;
   uint16_t allocate_controller_id();
 
   // Moves the new queues that have connected, and drops those that have closed or expired.

@@ -81,7 +81,7 @@ std::optional<Response> Target::connect_admin_queue(Queue& queue, const Command&
 }
 
 // A discovery controller shows only the ports, and nvme-cli passes it no secret.
-void Target::accept_queue(AssociationEntry& entry, Queue& queue, const Command& command) {
+void Target::accept_queue(AssociationEntry& entry, Queue& queue, const Command& command) const {
   const uint16_t queue_id = get_queue_id(command);
   const ControllerIdentity& controller = entry.association.get_identity();
   const std::optional<ChapSecrets>& secrets = entry.association.get_view().secrets;

@@ -71,6 +71,8 @@ struct LatencyReport {
   WorkSummary read_bytes;
   WorkSummary paused_nanoseconds;  // In which the sender's control loop did not run.
   uint64_t datagram_request_count = 0;
+  WorkSummary busy_nanoseconds;      // The CPU time of all shards, without idle polling.
+  WorkSummary max_busy_nanoseconds;  // That of the busiest shard.
 };
 
 struct MetricsRequest {

@@ -24,6 +24,10 @@ constexpr int kIdleLatencyFactor = 10;
 constexpr int kFullCacheLatencyFactor = 5;
 constexpr Seconds kLoadedPeerLatency = std::chrono::microseconds(400);
 constexpr double kMaxWorkRatio = 1.5;
+// A shard that computes for this fraction of the time is late because of its own queue.
+constexpr double kMinSaturatedFraction = 0.75;
+// Up to this ratio of CPU time per unit of work, the balancer relieves a saturated node.
+constexpr double kMaxCostRatio = 3;
 // Of the median peer's traffic in both directions. A smaller surplus in one does not fill a link.
 constexpr double kMinSurplusFraction = 0.1;
 // A full link does not explain why a control loop is paused for this fraction of the time.
@@ -67,6 +71,8 @@ void SlowNodeDetector::record_report(NodeId sender, const LatencyReport& report)
   sum.received_bytes += report.received_bytes;
   sum.read_bytes += report.read_bytes;
   sum.paused_nanoseconds += report.paused_nanoseconds;
+  sum.busy_nanoseconds += report.busy_nanoseconds;
+  sum.max_busy_nanoseconds += report.max_busy_nanoseconds;
 }
 
 SlowNodes SlowNodeDetector::finish_window(const ClusterMap& map) {
@@ -233,6 +239,13 @@ bool SlowNodeDetector::is_overloaded(const ClusterMap& map, NodeId node) const {
     return get_rate(node, summary) - kMaxWorkRatio * get_median(summary);
   };
   if (get_surplus(&LatencyReport::work) > 0) return true;
+  // Near saturation, a tenth more work than a peer's multiplies the latency by ten.
+  constexpr Summary kBusyTime = &LatencyReport::busy_nanoseconds;
+  if (get_rate(node, &LatencyReport::max_busy_nanoseconds) >= kMinSaturatedFraction &&
+      get_rate(node, kBusyTime) * get_median(&LatencyReport::work) <=
+          kMaxCostRatio * get_median(kBusyTime) * get_rate(node, &LatencyReport::work)) {
+    return true;
+  }
   constexpr Summary kInput = &LatencyReport::received_bytes;
   constexpr Summary kOutput = &LatencyReport::read_bytes;
   return get_rate(node, &LatencyReport::paused_nanoseconds) < kMinPausedFraction &&

@@ -83,11 +83,23 @@ void SlowNodeMonitor::send_report() {
   const uint64_t running_period =
       (running_time - std::exchange(report_running_time_, running_time)).count();
   report.paused_nanoseconds = {period - std::min(period, running_period), period};
+  add_busy_times(report);
   const NodeId self = context_.get_admitted_id(*context_.get_map());
   const NodeId planner = context_.get_planner_id();
   if (self == 0 || planner == 0) return;
   if (self == planner) return handle_report(self, report);
   send_encoded(context_.get_channel(planner), MessageType::kLatencyReport, report);
+}
+
+void SlowNodeMonitor::add_busy_times(LatencyReport& report) {
+  if (!context_.hooks.get_busy_time) return;
+  report.busy_nanoseconds = report.max_busy_nanoseconds = {0, report.work.nanoseconds};
+  for (uint32_t index = 0; index < reported_busy_times_.size(); ++index) {
+    const Duration total = context_.hooks.get_busy_time(index);
+    const uint64_t nanoseconds = (total - std::exchange(reported_busy_times_[index], total)).count();
+    report.busy_nanoseconds.amount += nanoseconds;
+    report.max_busy_nanoseconds.amount = std::max(report.max_busy_nanoseconds.amount, nanoseconds);
+  }
 }
 
 void SlowNodeMonitor::finish_window(SlowNodeDetector& detector) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <vector>
 
 #include "control/control_context.hpp"
 #include "control/slow_node_detector.hpp"
@@ -36,6 +37,7 @@ class SlowNodeMonitor {
   };
 
   void send_report();
+  void add_busy_times(LatencyReport& report);
   void finish_window(SlowNodeDetector& detector);
   [[nodiscard]] Duration get_resume_delay(const Node& node) const;
   [[nodiscard]] bool has_space_to_drain(const Node& node) const;
@@ -49,6 +51,7 @@ class SlowNodeMonitor {
   Timestamp report_time_{};
   Timestamp report_running_time_{};
   Totals reported_totals_;
+  std::vector<Duration> reported_busy_times_ = std::vector<Duration>(context_.metrics.size());
 
   // Only in the planner.
   std::optional<SlowNodeDetector> detector_;

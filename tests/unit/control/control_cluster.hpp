@@ -28,7 +28,7 @@ class TestNode {
              {.handle_fatal_error = [this](const Error& error) { fatal_error = error; },
               .save_map =
                   [&saved_map](const MapPointer& map) { saved_map = encode_map_snapshot(*map); },
-              .get_busy_time = [](uint32_t) { return 5ns; },
+              .get_busy_time = [this](uint32_t) { return shard_busy_time; },
               .start_scrub = [this] { ++metrics.pool_scrub_count; },
               .get_resource_shortage = [this] { return resource_shortage; },
               .get_cpu_time = [this](uint32_t) { return shard_cpu_time; }}) {
@@ -45,6 +45,8 @@ class TestNode {
   std::string resource_shortage;
   bool is_shard_hung = false;
   Duration shard_cpu_time = 1s;
+  Duration shard_busy_time = 5ns;
+  Duration busy_time_per_tick{};  // A tick takes 20 ms.
   bool has_unfinished_write = false;
   bool has_unstored_volume = false;
   bool has_datagrams = true;
@@ -58,6 +60,7 @@ class TestNode {
   void run_shard() {
     if (is_shard_hung) return;
     ++metrics.progress_count;
+    shard_busy_time += busy_time_per_tick;
     metrics.received_bytes += received_bytes_per_tick;
     for (const NodeId node : awaited_nodes) loop.report_unresponsive(node);
     if (!latencies.empty()) {

@@ -259,6 +259,23 @@ TEST_F(DrainTest, ControllerWithAHotSpotIsNotSlow) {
   EXPECT_THAT(list_draining_nodes(), ElementsAre());
 }
 
+TEST_F(DrainTest, SaturatedControllerIsDrainedOnlyIfItsProcessorIsFarSlower) {
+  start_cluster();
+  for (const auto& [name, node] : nodes) node->busy_time_per_tick = name == "c2" ? 20ms : 12ms;
+  set_lag("c2", 10ms);
+  world.run_for(10s);
+  EXPECT_THAT(list_draining_nodes(), ElementsAre());
+  for (const auto& [name, node] : nodes) node->busy_time_per_tick = name == "c2" ? 20ms : 5ms;
+  EXPECT_LE(measure_until_draining_is("c2", true), 2500ms);
+}
+
+TEST_F(DrainTest, BusyControllerThatRunsHalfOfTheTimeIsDrained) {
+  start_cluster();
+  for (const auto& [name, node] : nodes) node->busy_time_per_tick = 10ms;
+  set_lag("c2", 10ms);
+  EXPECT_LE(measure_until_draining_is("c2", true), 2500ms);
+}
+
 TEST_F(DrainTest, ControllerWithMoreTrafficIsDrainedOnlyIfItPauses) {
   start_cluster();
   nodes["c2"]->received_bytes_per_tick = 1 << 20;

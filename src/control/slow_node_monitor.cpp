@@ -96,7 +96,8 @@ void SlowNodeMonitor::add_busy_times(LatencyReport& report) {
   report.busy_nanoseconds = report.max_busy_nanoseconds = {0, report.work.nanoseconds};
   for (uint32_t index = 0; index < reported_busy_times_.size(); ++index) {
     const Duration total = context_.hooks.get_busy_time(index);
-    const uint64_t nanoseconds = (total - std::exchange(reported_busy_times_[index], total)).count();
+    const uint64_t nanoseconds =
+        (total - std::exchange(reported_busy_times_[index], total)).count();
     report.busy_nanoseconds.amount += nanoseconds;
     report.max_busy_nanoseconds.amount = std::max(report.max_busy_nanoseconds.amount, nanoseconds);
   }

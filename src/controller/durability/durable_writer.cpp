@@ -11,6 +11,10 @@ namespace symblock {
 
 bool DurableWriter::can_send() const { return home_.shard.pool.can_write(home_.get_first_key()); }
 
+bool DurableWriter::can_write_through() const {
+  return home_.shard.pool.can_write_through(home_.get_first_key());
+}
+
 void DurableWriter::send_records(bool is_urgent, size_t size,
                                  const PoolClient::PayloadWriter& write_records,
                                  PoolClient::Callback callback) {

@@ -15,6 +15,8 @@ class DurableWriter {
 
   // Whether enough replicas can be reached now.
   [[nodiscard]] bool can_send() const;
+  // As can_send, for the records of hosts' requests.
+  [[nodiscard]] bool can_write_through() const;
   // Requires can_send(), except at a shutdown. `is_urgent` means that a host waits.
   void send_records(bool is_urgent, size_t size, const PoolClient::PayloadWriter& write_records,
                     PoolClient::Callback callback);

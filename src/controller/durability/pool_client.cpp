@@ -80,11 +80,43 @@ bool PoolClient::can_write(RoutingKey key) {
          (operation->pending_links.size() >= 2 || !is_rule_enabled("two_pool_replicas"));
 }
 
+bool PoolClient::has_overdue_operation(RoutingKey key, HostWork work) const {
+  return std::ranges::any_of(messenger_.get_map()->get_base_slice(key).pool_replicas,
+                             [&](const PoolReplica& replica) {
+                               const auto link = links_.find(replica.shard);
+                               return is_active(replica) && link != links_.end() &&
+                                      link->second->overdue_counts[work] != 0;
+                             });
+}
+
+void PoolClient::mark_overdue_operations() {
+  const uint64_t first_recent_tag = std::exchange(first_recent_tag_, next_tag_);
+  if (!is_rule_enabled("mark_overdue_operations")) return;
+  for (auto entry = operations_.begin(); entry != operations_.end(); ++entry) {
+    PoolOperation& operation = entry.value();
+    if (entry->first >= first_recent_tag || !operation.host_work ||
+        std::exchange(operation.is_overdue, true)) {
+      continue;
+    }
+    record_probe("controller.pool_operation_overdue");
+    for (PoolLink* link : operation.pending_links) ++link->overdue_counts[*operation.host_work];
+    overdue_count_ += operation.pending_links.size();
+  }
+}
+
+void PoolClient::stop_waiting(const PoolOperation& operation, PoolLink& link) {
+  --link.pending_count;
+  if (!operation.is_overdue || !operation.host_work) return;
+  --link.overdue_counts[*operation.host_work];
+  --overdue_count_;
+}
+
 void PoolClient::send_write(PoolWriteRequest request, size_t payload_size,
                             const PayloadWriter& write_payload, Callback callback) {
   auto operation = address_active_replicas(request.slice_key);
   SYMBLOCK_CHECK(operation);
   if (!is_rule_enabled("two_pool_replicas")) operation->pending_links = {operation->source};
+  if ((request.flags & kPoolWriteIsUrgent) != 0) operation->host_work = kUrgentWrite;
   request.tag = next_tag_;
   for (PoolLink* link : operation->pending_links) {
     link->sampler.record_request(LinkRequestKind::kPoolWrite, next_tag_);
@@ -101,7 +133,7 @@ bool PoolClient::send_read(RoutingKey key, PoolReadRequest request, Callback cal
     return std::pair(is_drained_as_slow(messenger_.get_map()->find_node(link.get_shard().node)),
                      link.pending_count);
   };
-  PoolOperation operation;
+  PoolOperation operation{.host_work = kRead};
   const BaseSlice& base = messenger_.get_map()->get_base_slice(key);
   size_t index = 0;
   for (const PoolReplica& replica : base.pool_replicas) {
@@ -111,7 +143,7 @@ bool PoolClient::send_read(RoutingKey key, PoolReadRequest request, Callback cal
       continue;
     }
     PoolLink& link = get_link(replica.shard);
-    if (get_trusted_channel(link) != nullptr &&
+    if (get_trusted_channel(link) != nullptr && link.overdue_counts[kRead] == 0 &&
         (operation.source == nullptr || get_rank(link) < get_rank(*operation.source))) {
       operation.source = &link;
     }
@@ -223,7 +255,7 @@ void PoolClient::handle_reply(PoolLink& link, const PoolReply& reply, ByteSpan b
   const auto position = std::ranges::find(operation.pending_links, &link);
   if (position == operation.pending_links.end()) return;
   operation.pending_links.erase(position);
-  --link.pending_count;
+  stop_waiting(operation, link);
   if (reply.status != PoolStatus::kOk) {
     finish_operation(reply.tag, reply.status, body);
   } else if (operation.pending_links.empty()) {
@@ -238,7 +270,7 @@ void PoolClient::finish_operation(uint64_t tag, PoolStatus status, ByteSpan body
   const auto entry = operations_.find(tag);
   const PoolOperation operation = std::move(entry.value());
   operations_.erase(entry);
-  for (PoolLink* link : operation.pending_links) --link->pending_count;
+  for (PoolLink* link : operation.pending_links) stop_waiting(operation, *link);
   operation.callback(status, body);
 }
 

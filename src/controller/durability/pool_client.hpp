@@ -3,6 +3,7 @@
 
 #include <tsl/robin_map.h>
 
+#include <array>
 #include <boost/container/small_vector.hpp>
 #include <functional>
 #include <map>
@@ -41,11 +42,23 @@ class PoolClient {
   [[nodiscard]] bool can_reach_replicas(RoutingKey key) {
     return address_active_replicas(key).has_value();
   }
+  // As can_write, for a host's request. It must also wait while a replica has an overdue write.
+  [[nodiscard]] bool can_write_through(RoutingKey key) {
+    return can_write(key) && (overdue_count_ == 0 || !has_overdue_operation(key, kUrgentWrite));
+  }
+  [[nodiscard]] bool has_overdue_read(RoutingKey key) const {
+    return has_overdue_operation(key, kRead);
+  }
+  // Makes the reads and urgent writes overdue that were already unanswered at the previous call.
+  // Their requests may then leave the MemoryBudget, because no others follow them to their
+  // replicas.
+  void mark_overdue_operations();
   // Requires can_reach_replicas.
   void send_write(PoolWriteRequest request, size_t payload_size, const PayloadWriter& write_payload,
                   Callback callback);
   // Each returns false, and drops `callback`, if the replicas that it needs cannot be reached now.
   // `replica_index` selects an in-sync replica, modulo their count. The default is the least busy.
+  // A replica with an overdue read gets no other.
   [[nodiscard]] bool send_read(RoutingKey key, PoolReadRequest request, Callback callback,
                                std::optional<size_t> replica_index = std::nullopt);
   [[nodiscard]] bool send_ping(RoutingKey key, Callback callback);
@@ -76,11 +89,14 @@ class PoolClient {
   }
 
  private:
+  enum HostWork : uint8_t { kUrgentWrite, kRead, kHostWorkCount };
+
   class PoolLink final : public Link {
    public:
     PoolLink(PoolClient& client, ShardId shard) : Link(client.messenger_, shard), client_(client) {}
 
     size_t pending_count = 0;  // Operations that wait for this link.
+    std::array<size_t, kHostWorkCount> overdue_counts{};
 
    private:
     bool handle_reply(const Message& message) override;
@@ -97,6 +113,8 @@ class PoolClient {
     Callback callback;
     LinkList pending_links;
     RoutingKey key = 0;
+    std::optional<HostWork> host_work;
+    bool is_overdue = false;
     std::optional<MapVersion> pool_epoch;
     PoolLink* source = nullptr;  // The in-sync replica whose reply body counts.
     ByteVector body;             // The source's reply, while other replicas have not answered.
@@ -115,6 +133,8 @@ class PoolClient {
   uint64_t add_operation(PoolOperation operation, RoutingKey key, Callback callback);
   // For an operation that belongs to no pool epoch.
   uint64_t add_shard_operation(PoolLink& link, Callback callback);
+  [[nodiscard]] bool has_overdue_operation(RoutingKey key, HostWork work) const;
+  void stop_waiting(const PoolOperation& operation, PoolLink& link);
   void handle_reply(PoolLink& link, const PoolReply& reply, ByteSpan body);
   void finish_operation(uint64_t tag, PoolStatus status, ByteSpan body);
   void fail_operations(PoolStatus status,
@@ -127,6 +147,8 @@ class PoolClient {
   std::map<ShardId, std::unique_ptr<PoolLink>> links_;
   tsl::robin_map<uint64_t, PoolOperation, IntegerHash> operations_;
   uint64_t next_tag_ = 1;
+  uint64_t first_recent_tag_ = 0;  // next_tag_ at the last mark_overdue_operations.
+  size_t overdue_count_ = 0;       // The sum of the links' overdue_counts.
   std::map<uint32_t, MapVersion> confirmation_epochs_;  // Of the last attempt, by base index.
 };
 

@@ -201,7 +201,7 @@ std::optional<uint64_t> RequestExecutor::find_unwritable_extent(const Request& r
     return std::nullopt;
   }
   for (const RangePiece& piece : list_range_pieces(home_.shard.get_map(), request.get_range())) {
-    if (!home_.shard.pool.can_write(piece.key)) {
+    if (!home_.shard.pool.can_write_through(piece.key)) {
       return piece.first_block - piece.first_block % kBlocksPerExtent;
     }
   }

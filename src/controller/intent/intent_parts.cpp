@@ -24,7 +24,8 @@ bool Intent::is_blocked() const {
       value_.is_trim != 0 || request_->is_fua() || (volume != nullptr && !volume->may_cache_writes);
   const auto is_piece_blocked = [&](const RangePiece& piece) {
     const Slice& slice = map.get_slice(piece.key);
-    return !slice.home || ((needs_pool || !slice.mirror) && !home_.shard.pool.can_write(piece.key));
+    return !slice.home ||
+           ((needs_pool || !slice.mirror) && !home_.shard.pool.can_write_through(piece.key));
   };
   return std::ranges::any_of(list_range_pieces(map, get_write_range()), is_piece_blocked);
 }

@@ -211,7 +211,7 @@ std::vector<LogRecord*> RecordCommitter::select_records(const VolumeQueue& queue
 }
 
 void RecordCommitter::write_through(VolumeId volume_id, VolumeQueue& queue) {
-  while (queue.sent_count < queue.records.size() && writer_.can_send()) {
+  while (queue.sent_count < queue.records.size() && writer_.can_write_through()) {
     if (!home_.shard.write_through_pacer.try_send(home_.get_home())) return;
     const std::vector<LogRecord*> records = select_records(queue, queue.sent_count);
     if (records.empty()) return;
@@ -255,9 +255,9 @@ void RecordCommitter::restart_pool_writes() {
   for (auto& [volume_id, queue] : queues_) restart_queue(queue);
 }
 
-// Such a record is only in the cache, and in no output to a mirror or a pool node.
+// Such a record is only in the cache, or in an overdue write, which no further record follows.
 void RecordCommitter::release_blocked_writes() {
-  if (queues_.empty() || writer_.can_send()) return;
+  if (queues_.empty() || writer_.can_write_through()) return;
   for (const auto& [volume_id, queue] : queues_) {
     for (LogRecord* record : queue.records) {
       home_.shard.admission.set_memory_class(record->state.reply, MemoryClass::kNone);

@@ -76,6 +76,11 @@ bool is_write_frame(const IoRequest& header, size_t body_size) {
          body_size <= size_t{header.length} + header.length / kSectorSize + kSectorSize;
 }
 
+bool is_fetching(const Request& request) {
+  return request.fetch_hook.is_linked() && request.fetch.state == Fetch::State::kInFlight &&
+         is_rule_enabled("release_fetching_requests");
+}
+
 int64_t get_microseconds(const Reactor& reactor) {
   return reactor.get_time() / std::chrono::microseconds(1);
 }
@@ -259,8 +264,10 @@ void RequestAdmission::close_stalled_channel(Channel& channel) {
 void RequestAdmission::for_each_waiting_request(const std::function<void(Request&)>& visit) {
   context_.scheduler.for_each_deferred_request(visit);
   for (Request& request : context_.router.get_requests()) {
-    if (request.age_hook.is_linked() || (request.hold && HeldWrites::is_suspended(request)))
+    if (request.age_hook.is_linked() || (request.hold && HeldWrites::is_suspended(request)) ||
+        (is_fetching(request) && request.is_read_only())) {
       visit(request);
+    }
   }
 }
 
@@ -271,6 +278,14 @@ void RequestAdmission::return_request(Request& request) {
 }
 
 void RequestAdmission::release_blocked_writes() {
+  context_.pool.mark_overdue_operations();
+  // A write that reads its edge blocks may still take effect, so it cannot be returned.
+  for (Request& request : context_.router.get_requests()) {
+    if (is_fetching(request) && !request.is_read_only() &&
+        context_.pool.has_overdue_read(request.key)) {
+      set_memory_class(request.reply, MemoryClass::kNone);
+    }
+  }
   for (SliceHome* home : context_.slices.get_homes()) home->release_blocked_writes();
 }
 

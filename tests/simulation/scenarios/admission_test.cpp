@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "base/test_hooks.hpp"
-#include "simulation/scenarios/expected_failure.hpp"
 #include "simulation/scenarios/part_frames.hpp"
 #include "simulation/scenarios/scenario.hpp"
 
@@ -270,20 +269,94 @@ TEST(Admission, WriteIntoAnOfflineSliceLeavesMemoryToOtherVolumes) {
                                       start_write, 6);
 }
 
-// Expected to fail: a request that was sent to the pool counts until its reply or an eviction.
+void stall_all_disks(Scenario& scenario, uint32_t operations) {
+  for (SimulatedNode& node : scenario.get_nodes()) {
+    for (Disk& disk : node.get_disks()) disk.get_options().stalled_operations = operations;
+  }
+}
+
 TEST(Admission, WriteThatWaitsForStalledDisksLeavesMemoryToOtherVolumes) {
   const auto start_write = [](Scenario& scenario) {
-    for (SimulatedNode& node : scenario.get_nodes()) {
-      for (Disk& disk : node.get_disks()) disk.get_options().stalled_operations = kDiskSync;
-    }
+    stall_all_disks(scenario, kDiskSync);
     scenario.submit_fua_write(0, 0, kBulkBlockCount);
   };
   const auto script =
       std::bind_front(write_beside_blocked_write, WritePolicy::kWriteBack, start_write);
   ClusterOptions options = make_admission_options(2);
-  expect_known_failure(kOtherWriteDescription, script, options);
+  run_scenario({}, script, options);
+  EXPECT_EQ(run_script(script, options, 1, "mark_overdue_operations"),
+            fmt::format("script: expected {}", kOtherWriteDescription));
   options.controller.memory_divisor = 1;
   EXPECT_EQ(run_script(script, options, 1), "");
+}
+
+TEST(Admission, WriteAcrossSlicesThatWaitsForStalledDisksLeavesMemoryToOtherVolumes) {
+  expect_memory_beside_blocked_writes(
+      "mark_overdue_operations", WritePolicy::kWriteThrough, [](Scenario& scenario) {
+        stall_all_disks(scenario, kDiskSync);
+        scenario.submit(0, RequestType::kWrite, kBlock, kBulkBlockCount);
+      });
+}
+
+// The memory that the first writes release must not admit ever more copies into the connections.
+TEST(Admission, StalledDisksGetNoWritesBeyondTheBound) {
+  constexpr uint32_t kHostCount = 8;
+  const auto script = [](Scenario& scenario) {
+    SimulatedNode& home = scenario.get_home();
+    const std::vector<uint64_t> blocks = list_extents(scenario, home, kHostCount);
+    const auto sent_bytes = std::make_shared<uint64_t>(0);
+    scenario.add_trap([sent_bytes, is_write = match_frames(MessageType::kPoolWrite,
+                                                           home.get_host())](const Frame& frame) {
+      if (is_write(frame)) *sent_bytes += frame.body.size();
+      return false;
+    });
+    stall_all_disks(scenario, kDiskSync);
+    for (uint32_t index = 0; index < kHostCount * 8; ++index) {
+      scenario.submit_fua_write(index % kHostCount,
+                                blocks[index % kHostCount] + index / kHostCount * kBulkBlockCount,
+                                kBulkBlockCount);
+    }
+    scenario.run_for(3s);
+    Scenario::require(*sent_bytes >= kBulkWriteLimit, "writes to the pool");
+    Scenario::require(*sent_bytes <= 2 * kBulkWriteLimit + kShortReplyAllowance,
+                      "at most two copies of the bound");
+    stall_all_disks(scenario, 0);
+    scenario.finish_scenario();
+  };
+  ClusterOptions options = make_admission_options(kHostCount);
+  options.pool_count = 2;
+  options.shard_cache_size = size_t{32} << 20;
+  EXPECT_EQ(run_script(script, options, 1), "");
+}
+
+// Reads of uncached blocks, or writes that read their edge blocks, fill their class.
+TEST(Admission, RequestsThatReadFromStalledDisksLeaveMemoryToOtherVolumes) {
+  const auto script = [](RequestType type, Scenario& scenario) {
+    SimulatedNode& home = scenario.get_home();
+    const Volume other_volume = scenario.volume;
+    const uint64_t other_block = list_extents(scenario, home, 1).front();
+    scenario.wait_for(scenario.submit(1, RequestType::kWrite, other_block, kBulkBlockCount));
+    scenario.use_new_volume(WritePolicy::kWriteBack);
+    const uint64_t block = list_extents(scenario, home, 1).front();
+    scenario.write(0, block + kBlocksPerExtent - 1);
+    FrameTrap& trap = scenario.add_trap(match_frames(MessageType::kPoolRead, home.get_host()));
+    const uint64_t limit = type == RequestType::kRead ? kBulkReadLimit : kBulkWriteLimit;
+    scenario.get_host(0).submit(
+        make_request(type, scenario.volume, block * kBlockSize + kSectorSize, limit - kBlockSize));
+    scenario.wait_for_trap(trap);
+    scenario.volume = other_volume;
+    const RequestPointer request = scenario.submit(1, type, other_block, kBulkBlockCount);
+    Scenario::require(scenario.run_until([&] { return request->is_complete; }, 500ms),
+                      "the other volume's request within 500 ms");
+    scenario.release_trap(trap);
+    scenario.finish_scenario();
+  };
+  ClusterOptions options = make_admission_options(2);
+  options.control.failure_timeout = options.controller.failure_timeout = 2s;
+  for (const RequestType type : {RequestType::kRead, RequestType::kWrite}) {
+    expect_failure_without("release_fetching_requests", std::bind_front(script, type), options,
+                           "script: expected the other volume's request within 500 ms");
+  }
 }
 
 TEST(Admission, WriteThatNeedsAllMemoryIsNotOvertakenForEver) {

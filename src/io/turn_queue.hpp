@@ -33,6 +33,7 @@ class TurnQueue {
     ListHook hook_;
     uint64_t input_batch_number_ = 0;
     Timestamp input_time_{};
+    size_t input_size_ = 0;  // Since its last turn.
     bool is_corked_ = false;
   };
 
@@ -42,8 +43,8 @@ class TurnQueue {
   // Returns how long the first member had waited at the end of the last batch.
   [[nodiscard]] Duration get_delay() const { return delay_; }
 
-  // `member` has received all of its input. It may be waiting afterwards.
-  void record_input(Member& member, Timestamp time);
+  // `member` has received `size` bytes. It may be waiting afterwards, unless it has more input.
+  void record_input(Member& member, size_t size, bool has_more_input, Timestamp time);
   // Gives the next members their turn.
   void finish_batch(Timestamp time);
 

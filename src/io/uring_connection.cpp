@@ -302,8 +302,8 @@ void StreamSocket::complete_receive(int result, uint32_t flags) {
   if (result > 0) {
     loop_.record_input();
     has_unread_input_ = static_cast<uint32_t>(result) == loop_.get_options().receive_buffer_size;
-    if (has_low_priority_ && !has_unread_input_ && handler_ != nullptr) {
-      loop_.get_turn_queue().record_input(*this, loop_.get_time());
+    if (has_low_priority_ && handler_ != nullptr) {
+      loop_.get_turn_queue().record_input(*this, result, has_unread_input_, loop_.get_time());
       if (is_waiting()) loop_.schedule_socket(*this);
     }
     const MutableByteSpan bytes = ring.get_received_bytes(flags, result);

@@ -16,6 +16,10 @@ constexpr Duration kMinTimeout = std::chrono::milliseconds(4);
 constexpr Duration kMaxTimeout = std::chrono::milliseconds(100);
 constexpr int kQueryBackoffShift = 2;
 constexpr uint8_t kMaxQueryCount = 2;
+// Beyond this latency, requests use TCP. The datagrams' queue at either end then stays far below
+// kMaxTimeout, at which each would be retransmitted (journal/overload.md).
+constexpr Duration kMaxDatagramLatency = kMaxTimeout / 4;
+constexpr uint8_t kMaxLateCount = 2;  // One late reply may be due to a loss.
 // Requests on TCP wait in the shard's kernel, and share receives and sends. That is cheaper than
 // datagrams beyond this many requests per connection.
 constexpr float kMaxMeanDepth = 3;
@@ -169,9 +173,10 @@ void DatagramRequester::produce_output() {
   while (DatagramLink* output_link = take_output_link()) {
     auto& link = static_cast<Link&>(*output_link);
     link.unsent_slots.for_each_index([&](uint8_t index) { link.send_times[index] = now; });
-    // In the second case, each datagram would be retransmitted.
-    link.has_stream_output |= timed_count_ + link.unsent_slots.size() > max_timed_count_ ||
-                              link.peak_latency == kMaxTimeout;
+    link.has_stream_output |=
+        timed_count_ + link.unsent_slots.size() > max_timed_count_ ||
+        link.peak_latency == kMaxTimeout ||
+        (link.late_count == kMaxLateCount && is_rule_enabled("datagram.limit_latency"));
     if (const IndexSet slots = send_unsent_frames(link, *link.socket); !slots.empty()) {
       if (link.timed_slots.empty()) timed_links_.push_back(link);
       link.timed_slots.bits |= slots.bits;
@@ -229,6 +234,8 @@ bool DatagramRequester::is_awaited(const Link& link, uint8_t slot_index, uint64_
 void DatagramRequester::finish_request(Link& link, uint8_t slot_index) {
   const Duration latency = std::min(reactor_.get_time() - link.send_times[slot_index], kMaxTimeout);
   link.peak_latency = std::max(latency, link.peak_latency - link.peak_latency / 8);
+  link.late_count = static_cast<uint8_t>(std::clamp<int>(
+      link.late_count + (latency >= kMaxDatagramLatency ? 1 : -1), 0, kMaxLateCount));
   link.busy_slots.erase(slot_index);
   release_sent_frame(link, slot_index);
   stop_timing(link, slot_index);

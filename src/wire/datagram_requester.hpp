@@ -45,6 +45,7 @@ class DatagramRequester final : private DatagramEndpoint {
     float mean_depth = 0;     // A moving average of the outstanding requests that a new one finds.
     IndexSet timed_slots;     // Sent as datagrams, and neither answered nor retransmitted.
     uint8_t credit = 0;       // 0 until a probe is answered.
+    uint8_t late_count = 0;   // Rises with each late reply, and falls with each other one.
     bool needs_probe = false;
     bool is_reported_as_blocked = false;
     uint8_t probe_round_count = 0;  // Since the search for a working size class began.

@@ -33,6 +33,11 @@ MemoryBudget::MemoryBudget(MemoryBudgetHandler& handler, uint32_t divisor) : han
   for (size_t index = 0; index < kMemoryClassCount; ++index) {
     pools_[index].limit = (kClassLimits[index] << 20) / (index == 0 ? 1 : divisor);
   }
+  // A reservation holds its memory for a round trip, and a small request for far less. With all of
+  // the class reserved, every request would become a ticket, and those would reserve it again.
+  for (const MemoryClass memory_class : {MemoryClass::kSmallRead, MemoryClass::kSmallWrite}) {
+    get_pool(memory_class).max_reserved_size = get_pool(memory_class).limit / 4;
+  }
 }
 
 uint64_t MemoryBudget::get_used_size() const {
@@ -121,8 +126,9 @@ void MemoryBudget::record_progress(MemoryAccount& account) const {
 
 // Replies count until a measurement shows that they have left. The unsent bytes are attributed to
 // the classes with the largest replies first.
-void MemoryBudget::measure_output(MemoryAccount& account) {
+bool MemoryBudget::measure_output(MemoryAccount& account) {
   size_t unsent_size = account.channel.get_unsent_size();
+  const bool has_output = unsent_size != 0;
   for (size_t index = kMemoryClassCount; index-- != 0;) {
     const uint32_t output_size = account.sizes[index][kOutput];
     const auto kept_size = static_cast<uint32_t>(std::min<size_t>(output_size, unsent_size));
@@ -131,6 +137,7 @@ void MemoryBudget::measure_output(MemoryAccount& account) {
     remove_memory(account, static_cast<MemoryClass>(index), kOutput, output_size - kept_size);
     account.sent_size += output_size - kept_size;
   }
+  return has_output;
 }
 
 bool MemoryBudget::measure_excess_output(MemoryAccount& account) {
@@ -139,10 +146,10 @@ bool MemoryBudget::measure_excess_output(MemoryAccount& account) {
          account.sizes[static_cast<size_t>(MemoryClass::kNone)][kOutput] > kMaxExcessOutputSize;
 }
 
-void MemoryBudget::measure_transfers() {
-  for (auto entry = transferring_accounts_.begin(); entry != transferring_accounts_.end();) {
+void MemoryBudget::measure_outputs() {
+  for (auto entry = sending_accounts_.begin(); entry != sending_accounts_.end();) {
     MemoryAccount& account = *entry++;
-    measure_output(account);
+    if (!measure_output(account)) account.output_hook.unlink();
     if (account.transfer_size == 0) account.transfer_hook.unlink();
   }
 }
@@ -151,6 +158,7 @@ void MemoryBudget::close_account(MemoryAccount& account) {
   for (size_t index = 0; index < kMemoryClassCount; ++index) {
     const auto& sizes = account.sizes[index];
     pools_[index].used_size -= uint64_t{sizes[kReserved]} + sizes[kInput] + sizes[kOutput];
+    pools_[index].reserved_size -= sizes[kReserved];
     pools_[index].closed_size += sizes[kAdmitted];
   }
   has_closed_tickets_ |= !account.tickets.empty();
@@ -162,10 +170,10 @@ void MemoryBudget::finish_batch() {
       std::ranges::none_of(pools_, [](const Pool& pool) { return pool.is_above_half(0); })) {
     return;
   }
-  measure_transfers();
+  measure_outputs();
   for (Pool& pool : pools_) {
     pool.is_blocked = !serve_tickets(pool);
-    pool.was_full |= pool.is_blocked;
+    pool.was_full |= pool.is_blocked || !pool.tickets.empty();
   }
 }
 
@@ -202,6 +210,9 @@ bool MemoryBudget::serve_tickets(Pool& pool) {
       pool.postponed_tickets[ticket.reply.channel_id].push_back(pool.tickets.pop());
     } else if (lacks_space(ticket)) {
       return false;
+    } else if (is_ticket_valid(pool, ticket) && pool.reserved_size >= pool.max_reserved_size &&
+               is_rule_enabled("limit_small_reservations")) {
+      break;
     } else {
       serve_ticket(pool.tickets.pop());
     }
@@ -232,7 +243,9 @@ void MemoryBudget::drop_closed_tickets() {
 
 void MemoryBudget::handle_tick() {
   ++tick_;
-  measure_transfers();
+  measure_outputs();
+  transferring_accounts_.remove_if(
+      [](const MemoryAccount& account) { return account.transfer_size == 0; });
   close_stalled_channels();
   if (tick_ % kTransferTimeoutTickCount == 0 && std::exchange(has_closed_tickets_, false)) {
     drop_closed_tickets();

@@ -36,6 +36,7 @@ struct MemoryAccount {
 
   Channel& channel;
   ListHook transfer_hook;      // Linked at least while transfer_size is not 0.
+  ListHook output_hook;        // Likewise for kOutput.
   uint64_t transfer_size = 0;  // The sum of the stages other than kAdmitted.
   uint32_t request_tick = 0;   // Of the last request or ping.
   uint32_t progress_tick = 0;
@@ -96,6 +97,8 @@ class MemoryBudget {
     account.sizes[static_cast<size_t>(memory_class)][stage] += size;
     get_pool(memory_class).used_size += size;
     if (stage == kAdmitted) return;
+    if (stage == kReserved) get_pool(memory_class).reserved_size += size;
+    if (stage == kOutput && !account.output_hook.is_linked()) sending_accounts_.push_back(account);
     account.transfer_size += size;
     if (!account.transfer_hook.is_linked()) start_transfer(account);
   }
@@ -110,6 +113,7 @@ class MemoryBudget {
       pool.progress_tick = tick_;
     } else {
       account.transfer_size -= size;
+      if (stage == kReserved) pool.reserved_size -= size;
     }
   }
   // Whether the peer sends more without reading the replies that no request has paid for.
@@ -133,6 +137,8 @@ class MemoryBudget {
 
     uint64_t used_size = 0;
     uint64_t limit = 0;
+    uint64_t reserved_size = 0;  // A part of used_size.
+    uint64_t max_reserved_size = UINT64_MAX;
     bool is_blocked = false;     // A ticket waits for space, so no other request may take any.
     bool was_full = false;       // A request has not fitted since the last tick.
     uint32_t progress_tick = 0;  // When an admitted request last ended, or the pool was not full.
@@ -158,9 +164,10 @@ class MemoryBudget {
                                    const IoRequest& header);
   void start_transfer(MemoryAccount& account);
   void record_progress(MemoryAccount& account) const;
-  void measure_output(MemoryAccount& account);
+  // Returns whether the account has unsent replies.
+  bool measure_output(MemoryAccount& account);
   bool measure_excess_output(MemoryAccount& account);
-  void measure_transfers();
+  void measure_outputs();
   [[nodiscard]] bool is_ticket_valid(const Pool& pool, const Ticket& ticket) const;
   bool serve_tickets(Pool& pool);
   void finish_ticket(Ticket& ticket, IoStatus status);
@@ -175,6 +182,7 @@ class MemoryBudget {
   ObjectPool<Ticket> tickets_;
   std::array<Pool, kMemoryClassCount> pools_;
   IntrusiveList<MemoryAccount, &MemoryAccount::transfer_hook> transferring_accounts_;
+  IntrusiveList<MemoryAccount, &MemoryAccount::output_hook> sending_accounts_;
 };
 
 }  // namespace symblock

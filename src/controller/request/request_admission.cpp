@@ -430,8 +430,8 @@ void RequestAdmission::handle_close(Channel& channel) {
   if (entry == requesters_.end()) return;
   context_.scheduler.get_credits().remove_requests(entry->second.cost);
   budget_.close_account(*entry->second.account);
+  context_.has_lost_requester |= !entry->second.is_host || entry->second.request_count != 0;
   requesters_.erase(entry);
-  context_.has_lost_requester = true;
 }
 
 void RequestAdmission::announce_map_to_hosts() {

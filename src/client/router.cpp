@@ -170,11 +170,19 @@ void Router::send_waiting(Link& link, Flow& flow) {
   send_ready_flows(link);
 }
 
+// With one request per turn, a volume with a few percent of the load would get the whole backlog.
 void Router::send_ready_flows(Link& link) {
   while (!link.ready_flows.empty() && !link.is_full()) {
     Flow& flow = link.ready_flows.front();
     link.ready_flows.pop_front();
+    const uint32_t previous_cost = flow.outstanding_cost;
     if (flow.can_send()) send_operation(link, flow);
+    flow.turn_cost += flow.outstanding_cost - previous_cost;
+    if (flow.can_send() && flow.turn_cost < kInitialCredit) {
+      link.ready_flows.push_front(flow);
+      continue;
+    }
+    flow.turn_cost = 0;
     if (flow.can_send()) link.ready_flows.push_back(flow);
   }
 }
@@ -297,6 +305,8 @@ bool Router::handle_message(Channel& channel, const Message& message) {
     shortage_start_tick_.reset();
     link.is_ping_outstanding = false;
     link.answered_ping_tick = link.ping_tick;
+    // While its requests use a forwarder, only pings show that a home's link is slow.
+    if (is_rule_enabled("client.measure_pings")) congestion_.record_reply(tick_ - link.ping_tick);
     send_ready_flows(link);
     if (link.has_failed() && !link.is_ping_padded) {
       send_ping(link);

@@ -1,6 +1,9 @@
 // The router's part of hold and confirm: each write's evidence, and the answers to challenges.
+#include <bit>
+
 #include "base/test_hooks.hpp"
 #include "client/router.hpp"
+#include "wire/challenge_timeout.hpp"
 
 namespace symblock {
 
@@ -24,6 +27,13 @@ void Router::add_evidence(const ClientOperation& operation, IoRequest& header) {
                                 : shard_times_;
   header.shard_time = times.get_time(operation.home);
   header.timeout_count = operation.timeout_count;
+  // Behind a backlog, a confirmation takes as long as any request.
+  const Duration latency = retry_interval_ * static_cast<int64_t>(congestion_.get_ticks());
+  if (congestion_.get_ticks() > silence_ticks_ && latency >= kChallengeTimeout &&
+      is_rule_enabled("client.extend_challenge_timeout")) [[unlikely]] {
+    header.timeout_count +=
+        std::bit_width(static_cast<uint64_t>(latency * 3 / 2 / kChallengeTimeout));
+  }
 }
 
 const Router::Attempt* Router::find_attempt(uint64_t tag) const {

@@ -324,16 +324,23 @@ void Router::send_ping(Link& link) {
 // An announcement may be missing: the host's only peers may be cut off, or may all have restarted
 // with incarnations that its map does not name. Any reply brings the replier's map.
 void Router::poll_map() {
+  // Behind a backlog, a source is slow to answer its ping. One that has stopped fails at its
+  // timeout.
+  const bool is_limited = is_rule_enabled("client.limit_map_polls");
   Link* polled_link = nullptr;
   bool has_several_sources = false;
   for (size_t count = 1; count <= links_.size() && !has_several_sources; ++count) {
     Link& link = links_[(polled_index_ + count) % links_.size()];
-    if (!link.has_replied || link.is_ping_outstanding) continue;
+    if (!link.has_replied || (link.is_ping_outstanding && !is_limited)) continue;
     if (polled_link == nullptr) polled_link = &link;
     has_several_sources = link.get_shard().node != polled_link->get_shard().node;
   }
   ++polled_index_;
-  if (polled_link != nullptr) send_ping(*polled_link);
+  // A shard that has just replied has sent its map version too.
+  if (polled_link != nullptr &&
+      (polled_link->get_silence(tick_) >= silence_ticks_ || !is_limited)) {
+    send_ping(*polled_link);
+  }
 
   // Under back-pressure every host is stalled, and must not flood the cluster with connections. A
   // handshake that is in progress gets more time too, for networks with a long round trip.

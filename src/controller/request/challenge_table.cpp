@@ -5,12 +5,12 @@
 #include "base/test_hooks.hpp"
 #include "controller/home/slice_home.hpp"
 #include "controller/shard_context.hpp"
+#include "wire/challenge_timeout.hpp"
 
 namespace symblock {
 namespace {
 
-// The first timeout of a small write.
-constexpr uint64_t kChallengeTimeoutTickCount = std::chrono::milliseconds(250) / kTickInterval;
+constexpr uint64_t kChallengeTimeoutTickCount = kChallengeTimeout / kTickInterval;
 // Forgetting a timeout costs only another one.
 constexpr size_t kMaxRememberedTimeoutCount = 4096;
 

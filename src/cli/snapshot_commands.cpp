@@ -37,6 +37,19 @@ void add_snapshot_list_command(CLI::App& noun, CommandOptions& client) {
       .add_option("VOLUME", *names, "Only these volumes");
 }
 
+void add_snapshot_diff_command(CLI::App& noun, CommandOptions& client) {
+  const auto names = std::make_shared<std::pair<std::string, std::string>>();
+  const auto print_changes = [names, &client](ClusterConnection& connection) {
+    print_rows(describe_snapshot_changes(connection, names->first, names->second),
+               {{"OFFSET", "offset"}, {"LENGTH", "length"}}, client.is_json);
+  };
+  CLI::App& command = add_client_command(
+      noun, "diff", "List the byte ranges that changed between two snapshots of a volume", client,
+      print_changes);
+  command.add_option("BASE", names->first, "The earlier snapshot, as VOLUME@NAME")->required();
+  command.add_option("SNAPSHOT", names->second, "The later one")->required();
+}
+
 std::pair<CLI::App&, SnapshotSelection&> add_snapshot_change_command(
     CLI::App& noun, const std::string& name, const std::string& description, CommandOptions& client,
     void (*operation)(ClusterConnection&, const SnapshotSelection&)) {
@@ -51,6 +64,7 @@ void add_snapshot_commands(CLI::App& root, CommandOptions& client) {
   CLI::App& noun = add_noun(root, "snapshot", "Manage snapshots of volumes");
   add_snapshot_create_command(noun, client);
   add_snapshot_list_command(noun, client);
+  add_snapshot_diff_command(noun, client);
   const auto [command, selection] = add_snapshot_change_command(
       noun, "delete", "Delete snapshots, all or none", client, delete_snapshots);
   command.add_flag("--detach", selection.detaches,

@@ -23,6 +23,9 @@ struct VolumeHandle {
   uint64_t handle_id = 0;  // Distinguishes the handles with one open_version.
   // If not 0, the handle is of the volume's snapshot with this cut, which must be durable.
   MapVersion cut_version = 0;
+  // If not 0, the cut of an earlier snapshot. A query then marks the blocks that were written or
+  // trimmed between the two.
+  MapVersion base_cut_version = 0;
 };
 
 enum class RequestType : uint8_t {

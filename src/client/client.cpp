@@ -12,6 +12,7 @@
 #include "client/operation.hpp"
 #include "client/request_id_allocator.hpp"
 #include "client/router.hpp"
+#include "map/snapshot_table.hpp"
 
 namespace symblock {
 namespace {
@@ -294,7 +295,8 @@ class Client::Implementation final : private RouterHandler, private CompletionHa
     const MapPointer map = store_.get_map();
     if (request.volume.cut_version != 0) {
       const bool has_snapshot =
-          find_cut(map->get_cuts(request.volume.id), request.volume.cut_version) != nullptr;
+          has_cuts(map->get_cuts(request.volume.id), request.volume.cut_version,
+                   request.volume.base_cut_version);
       return has_snapshot ? router_.retry(operation) : finish_operation(operation, ENODEV);
     }
     if (map->find_volume(request.volume.id) == nullptr) return finish_operation(operation, ENODEV);

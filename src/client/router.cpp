@@ -9,6 +9,7 @@
 #include "block/routing.hpp"
 #include "client/flush_tracker.hpp"
 #include "map/sole_writers.hpp"
+#include "wire/base_cut.hpp"
 #include "wire/reservation.hpp"
 
 namespace symblock {
@@ -231,6 +232,7 @@ void Router::send_operation(Link& link, Flow& flow, bool has_reservation) {
                    .open_version = operation.request->volume.open_version,
                    .outstanding_cost = flow.outstanding_cost,
                    .cut_version = operation.request->volume.cut_version};
+  if (may_have_base_cut(header)) header.request_id = operation.request->volume.base_cut_version;
   add_evidence(operation, header);
   Channel& channel = link.get_or_connect(messenger_);
   if (needs_reservation) return channel.send(MessageType::kIoRequest, header);

@@ -7,6 +7,7 @@
 #include "admin/snapshot_client.hpp"
 #include "management/command_error.hpp"
 #include "management/interruption_marks.hpp"
+#include "management/volume_allocation.hpp"
 #include "management/volume_usage.hpp"
 #include "map/snapshot_table.hpp"
 
@@ -65,6 +66,29 @@ Json describe_snapshots(ClusterConnection& connection,
     rows.back()["attached_hosts"] = is_closed(*entry.snapshot)
                                         ? Json(attached_hosts[entry.get_snapshot_volume_id()])
                                         : Json::array();
+  }
+  return rows;
+}
+
+Json describe_snapshot_changes(ClusterConnection& connection, const std::string& base_name,
+                               const std::string& target_name) {
+  const MapPointer map = connection.apply_change({.operation = AdminOperation::kFetchMap});
+  const VolumeView view(*map, connection.get_host_name());
+  const VolumeSnapshot base = require_success(get_readable_snapshot(view, base_name));
+  const VolumeSnapshot target = require_success(get_readable_snapshot(view, target_name));
+  if (base.volume != target.volume || base.get_cut_version() >= target.get_cut_version()) {
+    throw CommandError(EINVAL, "'{}' is not an earlier snapshot of the same volume as '{}'",
+                       base_name, target_name);
+  }
+  require_success(make_snapshot_client(connection).make_durable({&target, 1}));
+  Json rows = Json::array();
+  for (const auto [offset, length] : require_success(
+           list_marked_ranges(connection, {.id = target.volume->id,
+                                           .size = target.get_size(),
+                                           .open_version = map->version,
+                                           .cut_version = target.get_cut_version(),
+                                           .base_cut_version = base.get_cut_version()}))) {
+    rows.push_back({{"offset", offset}, {"length", length}});
   }
   return rows;
 }

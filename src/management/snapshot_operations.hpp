@@ -20,6 +20,9 @@ Json create_snapshots(ClusterConnection& connection, const SnapshotSelection& se
 // Without `volume_names`, describes the snapshots of all volumes. Ordered by volume, oldest first.
 Json describe_snapshots(ClusterConnection& connection,
                         const std::vector<std::string>& volume_names);
+// Returns the ranges that were written or trimmed between two snapshots of one volume.
+Json describe_snapshot_changes(ClusterConnection& connection, const std::string& base_name,
+                               const std::string& target_name);
 // Throws GuardError if one is attached.
 void delete_snapshots(ClusterConnection& connection, const SnapshotSelection& selection);
 void hold_snapshots(ClusterConnection& connection, const SnapshotSelection& selection);

@@ -1,6 +1,7 @@
 #include "management/volume_allocation.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <cerrno>
 
 #include "base/units.hpp"
@@ -22,27 +23,54 @@ class AllocationScanner final : private CompletionHandler {
 
   // After an error the scanner must not be used again.
   Result<void> check_empty(const Volume& volume) {
+    bool has_data = false;
+    const Result<void> result =
+        scan_blocks({volume.id, volume.size, volume.recovery_version}, [&](uint64_t /*offset*/) {
+          has_data = true;
+          return false;
+        });
+    if (has_data) return make_error(ENOTEMPTY, "volume '{}' holds data", volume.name);
+    if (result) return {};
+    return make_error(result.error().code, "volume '{}' may hold data ({})", volume.name,
+                      result.error().message);
+  }
+
+  Result<std::vector<ByteRange>> list_ranges(const VolumeHandle& handle) {
+    std::vector<ByteRange> ranges;
+    has_timeout_per_query_ = true;
+    const auto add_block = [&](uint64_t offset) {
+      if (ranges.empty() || ranges.back().offset + ranges.back().length != offset) {
+        ranges.push_back({offset, 0});
+      }
+      ranges.back().length += std::min<uint64_t>(kBlockSize, handle.size - offset);
+      return true;
+    };
+    return scan_blocks(handle, add_block).map([&] { return std::move(ranges); });
+  }
+
+ private:
+  // Calls `visit` with the offset of each marked block, until it returns false.
+  Result<void> scan_blocks(const VolumeHandle& volume, const auto& visit) {
     // The first query of each pair skips a hole, and the second examines what follows it.
     bool is_skipping = true;
     for (uint64_t offset = 0; offset < volume.size;
          offset += request_.get_covered_length(), is_skipping = !is_skipping) {
-      if (const Result<void> result = query_range(volume, offset, is_skipping); !result) {
-        return make_error(result.error().code, "volume '{}' may hold data ({})", volume.name,
-                          result.error().message);
-      }
-      if (std::ranges::any_of(bitmap_, [](std::byte bits) { return bits != std::byte{}; })) {
-        return make_error(ENOTEMPTY, "volume '{}' holds data", volume.name);
+      if (auto result = query_range(volume, offset, is_skipping); !result) return result;
+      for (size_t index = 0; index < bitmap_.size(); ++index) {
+        for (auto bits = std::to_integer<unsigned>(bitmap_[index]); bits != 0; bits &= bits - 1) {
+          if (!visit(offset + (index * 8 + std::countr_zero(bits)) * kBlockSize)) return {};
+        }
       }
     }
     return {};
   }
 
- private:
-  Result<void> query_range(const Volume& volume, uint64_t offset, bool is_skipping) {
+  Result<void> query_range(const VolumeHandle& volume, uint64_t offset, bool is_skipping) {
+    if (has_timeout_per_query_) deadline_ = reactor_.get_time() + kAdminTimeout;
     bitmap_.assign(kQueryLength / kBlockSize / 8, std::byte{});
     error_.reset();
     request_ = {.type = RequestType::kQueryAllocation,
-                .volume = {volume.id, volume.size, volume.recovery_version},
+                .volume = volume,
                 .offset = offset,
                 .length = std::min(is_skipping ? volume.size : kQueryLength, volume.size - offset),
                 .buffer = bitmap_.data(),
@@ -65,36 +93,48 @@ class AllocationScanner final : private CompletionHandler {
 
   UringReactor& reactor_;
   Timestamp deadline_;
+  bool has_timeout_per_query_ = false;
   ByteVector bitmap_;
   BlockRequest request_;
   std::optional<int> error_;
   Client client_;  // Destroyed before the request, which it may refer to.
 };
 
-Result<void> scan_volumes(ClusterConnection& connection, SessionId session_id,
-                          const std::vector<const Volume*>& volumes) {
-  AllocationScanner scanner(connection, session_id);
-  for (const Volume* volume : volumes) {
-    if (auto result = scanner.check_empty(*volume); !result) return result;
-  }
-  return {};
-}
-
-}  // namespace
-
-Result<void> check_volumes_empty(ClusterConnection& connection,
-                                 const std::vector<const Volume*>& volumes) {
-  const AdminRequest request{.operation = AdminOperation::kOpenSessions,
-                             .name = connection.get_config().host_name + "/volume-delete",
-                             .count = 1};
+// Returns the result of `scan`, which gets an AllocationScanner.
+auto run_scanner(ClusterConnection& connection, std::string_view command_name, const auto& scan) {
+  const AdminRequest request{
+      .operation = AdminOperation::kOpenSessions,
+      .name = fmt::format("{}/{}", connection.get_config().host_name, command_name),
+      .count = 1};
   const SessionId session_id = require_success(connection.send_request(request)).first_id;
-  Result<void> result = scan_volumes(connection, session_id, volumes);
+  auto result = [&] {
+    AllocationScanner scanner(connection, session_id);
+    return scan(scanner);
+  }();
   // The session wrote nothing, so the outcome of its close does not matter.
   connection.wait_for_reply(
       connection.submit_request({.operation = AdminOperation::kCloseSessions, .ids = {session_id}},
                                 kAdminTimeout),
       std::chrono::seconds(1));
   return result;
+}
+
+}  // namespace
+
+Result<void> check_volumes_empty(ClusterConnection& connection,
+                                 const std::vector<const Volume*>& volumes) {
+  return run_scanner(connection, "volume-delete", [&](AllocationScanner& scanner) -> Result<void> {
+    for (const Volume* volume : volumes) {
+      if (auto result = scanner.check_empty(*volume); !result) return result;
+    }
+    return {};
+  });
+}
+
+Result<std::vector<ByteRange>> list_marked_ranges(ClusterConnection& connection,
+                                                  const VolumeHandle& handle) {
+  return run_scanner(connection, "snapshot-diff",
+                     [&](AllocationScanner& scanner) { return scanner.list_ranges(handle); });
 }
 
 }  // namespace symblock

@@ -27,6 +27,13 @@ void remove_snapshot_volume(Snapshot& snapshot, VolumeId id);
 // Takes logarithmic time.
 bool is_snapshot_durable(const ClusterMap& map, VolumeId volume_id, MapVersion cut_version);
 
+// Whether `cuts` has each of the two versions that is not 0.
+inline bool has_cuts(SnapshotCuts cuts, MapVersion cut_version, MapVersion base_cut_version) {
+  return std::ranges::all_of(std::array{cut_version, base_cut_version}, [&](MapVersion version) {
+    return version == 0 || find_cut(cuts, version) != nullptr;
+  });
+}
+
 // Returns the size that `volume` had at the cut.
 uint64_t get_snapshot_size(const Volume& volume, MapVersion cut_version);
 

@@ -1,6 +1,7 @@
 #include "pool/extent_listing.hpp"
 
 #include "base/test_hooks.hpp"
+#include "map/snapshot_table.hpp"
 #include "wire/extent_list.hpp"
 
 namespace symblock::pool {
@@ -30,13 +31,6 @@ void add_replica_extents(const ExtentDirectory& directory, const PoolListRequest
   }
 }
 
-bool has_snapshots(const ClusterMap& map, const PoolListRequest& request) {
-  const auto is_absent_or_found = [&](MapVersion cut_version) {
-    return cut_version == 0 || find_cut(map.get_cuts(request.volume_id), cut_version) != nullptr;
-  };
-  return is_absent_or_found(request.cut_version) && is_absent_or_found(request.base_cut_version);
-}
-
 // The extents of a lost range are unknown, and their reads must fail.
 bool is_snapshot_lost(const BaseSlice& base, const PoolListRequest& request) {
   const MapVersion cut_version =
@@ -58,7 +52,8 @@ bool handle_extent_listing(ShardContext& context, const RequestOrigin& origin, B
     if (*base_index >= context.get_map().base_slices.size()) return false;
     const PoolReplica* listed = context.find_own_replica(*base_index, origin.map_version);
     if (listed == nullptr || listed->state != ReplicaState::kInSync ||
-        !has_snapshots(context.get_map(), *request)) {
+        !has_cuts(context.get_map().get_cuts(request->volume_id), request->cut_version,
+                  request->base_cut_version)) {
       context.send_reply(origin, PoolStatus::kStale);
       return true;
     }

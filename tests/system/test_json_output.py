@@ -29,10 +29,12 @@ COMMAND_LINES = """
     volume attach disk
     volume detach disk
     snapshot create disk@first --durable
+    snapshot create disk@second
     snapshot list
+    snapshot diff disk@first disk@second
     snapshot hold disk@first
     snapshot release disk@first
-    snapshot delete disk@first
+    snapshot delete disk@first disk@second
     host create web --output {output}/web.toml --nqn nqn.web
     host secrets web
     host list

@@ -155,6 +155,43 @@ def test_a_snapshot_keeps_its_size_and_contents_and_returns_its_space(cluster):
         open_disk(cluster, "other@old")
 
 
+def test_a_diff_has_exactly_the_written_and_trimmed_blocks(start_cluster):
+    cluster = start_cluster(destage_age=LONG_DESTAGE_AGE)
+    size = (1 << 40) + 512
+    cluster.create_volume("disk", 64 * MIB)
+    open_disk(cluster, "disk").write(os.urandom(8 * MIB))
+    cluster.run_command("snapshot", "create", "disk@a")
+    cluster.run_command("volume", "resize", "disk", "--size", size, "--allow-large-growth")
+    disk = open_disk(cluster, "disk")
+    disk.write(os.urandom(1024), MIB - 512)
+    disk.trim(2 * MIB, 3 * MIB)
+    cluster.run_command("snapshot", "create", "disk@b")
+    disk.write(os.urandom(BLOCK_SIZE), 5 * MIB)
+    disk.write(os.urandom(BLOCK_SIZE), 300 << 30)
+    disk.write(os.urandom(512), size - 512)
+    cluster.run_command("snapshot", "create", "disk@c")
+    cluster.run_command("snapshot", "create", "disk@d")
+    disk.write(os.urandom(8 * MIB))
+    disk.handle.shutdown()
+
+    def list_changes(base_name, name):
+        return [(row["offset"], row["length"]) for row in
+                cluster.run_query("snapshot", "diff", f"disk@{base_name}", f"disk@{name}")]
+
+    first_range = (MIB - BLOCK_SIZE, 2 * BLOCK_SIZE)
+    last_ranges = [(300 << 30, BLOCK_SIZE), (size - 512, 512)]
+    assert list_changes("a", "b") == [first_range, (3 * MIB, 2 * MIB)]
+    assert list_changes("b", "c") == [(5 * MIB, BLOCK_SIZE), *last_ranges]
+    assert list_changes("c", "d") == []
+    cluster.run_command("snapshot", "delete", "disk@b", "disk@c")
+    empty_caches(cluster)
+    assert list_changes("a", "d") == [first_range, (3 * MIB, 2 * MIB + BLOCK_SIZE), *last_ranges]
+    cluster.create_volume("other", MIB)
+    cluster.run_command("snapshot", "create", "other@e")
+    for names in (("disk@d", "disk@a"), ("disk@a", "disk@a"), ("disk@a", "other@e")):
+        assert cluster.get_error("snapshot", "diff", *names)["code"] == "invalid_argument"
+
+
 def test_a_loss_of_caches_removes_only_cached_snapshots(start_cluster):
     cluster = start_cluster(destage_age=LONG_DESTAGE_AGE)
     data = create_filled_volume(cluster, "disk")
@@ -235,6 +272,8 @@ def test_a_host_needs_a_grant_for_snapshots(cluster):
         cluster.run_command("host", "grant", "web", "disk", "--snapshots")
         cluster.run_command("snapshot", "create", "disk@second", "--durable",
                             "--config", config_path)
+        assert cluster.run_query("snapshot", "diff", "disk@first", "disk@second",
+                                 "--config", config_path) == []
         assert get_host_error("delete", "disk@second") == "permission_denied"
         assert get_host_error("hold", "disk@second") == "permission_denied"
         cluster.run_command("host", "grant", "web", "disk", "--read-only")

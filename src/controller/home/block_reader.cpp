@@ -7,6 +7,7 @@
 #include "controller/home/slice_home.hpp"
 #include "controller/shard_context.hpp"
 #include "map/pool_placement.hpp"
+#include "wire/base_cut.hpp"
 
 namespace symblock {
 namespace {
@@ -119,7 +120,8 @@ bool BlockReader::start_fetch(Request& request, uint64_t first_block, uint32_t b
                              .first_block = first_block,
                              .block_count = block_count,
                              .flags = flags,
-                             .cut_version = request.header.cut_version};
+                             .cut_version = request.header.cut_version,
+                             .base_cut_version = get_base_cut_version(request.header)};
   if (!home_.shard.pool.send_read(request.key, read, home_.bind_pool_callback(handle_reply),
                                   replica_index)) {
     if (replica_index) ++fetch.failure_count;

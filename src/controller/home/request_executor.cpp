@@ -8,6 +8,7 @@
 #include "controller/shard_context.hpp"
 #include "map/data_loss.hpp"
 #include "map/snapshot_table.hpp"
+#include "wire/base_cut.hpp"
 
 namespace symblock {
 namespace {
@@ -44,11 +45,14 @@ bool has_record_before_recovery(HomeContext& home, const ReplicatedLog& log,
 // The pool has all of a durable snapshot, so no loss of caches affects it.
 IoStatus check_snapshot_read(const HomeContext& home, const IoRequest& header) {
   const ClusterMap& map = home.shard.get_map();
-  if (find_cut(map.get_cuts(header.volume_id), header.cut_version) == nullptr) {
+  if (!has_valid_base_cut(header)) return IoStatus::kInvalid;
+  const MapVersion base_cut_version = get_base_cut_version(header);
+  if (!has_cuts(map.get_cuts(header.volume_id), header.cut_version, base_cut_version)) {
     return IoStatus::kNoVolume;
   }
   const BaseSlice& base = home.get_base_slice();
-  if ((is_snapshot_range_lost(base, header.cut_version) ||
+  if ((is_snapshot_range_lost(base,
+                              base_cut_version != 0 ? base_cut_version : header.cut_version) ||
        is_pool_data_lost(base, *map.find_volume(header.volume_id))) &&
       is_rule_enabled("fail_lost_snapshot_reads")) {
     return IoStatus::kDataLost;

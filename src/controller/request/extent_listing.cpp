@@ -9,6 +9,7 @@
 #include "map/data_loss.hpp"
 #include "map/pool_replicas.hpp"
 #include "map/snapshot_table.hpp"
+#include "wire/base_cut.hpp"
 #include "wire/extent_list.hpp"
 
 namespace symblock {
@@ -171,7 +172,8 @@ class ShardListing final : public Listing {
         .volume_id = request.volume_id,
         .first_extent = extents.get_first_extent(),
         .extent_count = extents.get_extent_count(),
-        .cut_version = is_rule_enabled("list_snapshot_extents") ? request.cut_version : 0};
+        .cut_version = is_rule_enabled("list_snapshot_extents") ? request.cut_version : 0,
+        .base_cut_version = get_base_cut_version(request)};
     // A process that is not admitted yet has none of the homes that the map lists for it.
     return !homes_.empty() && std::ranges::all_of(base_indexes, [&](const auto& entry) {
       return context.pool.send_listing(entry.first, pool_request, entry.second, add_part());
@@ -218,7 +220,7 @@ class ShardListing final : public Listing {
 
 bool is_well_formed(const IoRequest& request) {
   return request.length != 0 && request.offset % kExtentSize == 0 &&
-         request.offset < kMaxVolumeSize &&
+         request.offset < kMaxVolumeSize && has_valid_base_cut(request) &&
          (request.cut_version == 0 || (request.flags & kIoFua) == 0);
 }
 

@@ -16,6 +16,8 @@ namespace {
 
 // A query must be answered within AdminClientOptions::attempt_timeout, even if a node is silent.
 constexpr Duration kMaxQueryWait = std::chrono::milliseconds(800);
+// A silent pool node counts as not full.
+constexpr Duration kMaxPoolCheckWait = std::chrono::milliseconds(200);
 
 // An evicted pool node reports whether its disk is the reason.
 std::vector<NodeId> list_reporting_nodes(const ClusterMap& map) {
@@ -103,9 +105,35 @@ void AdminService::handle_request(Channel& channel, AdminEnvelope envelope) {
     default:
       audit_log_.record_request(*context_.get_map(), channel.get_peer().name, envelope);
       requests_.push_back({channel_id, std::move(envelope)});
+      if (requests_.back().envelope.request.operation == AdminOperation::kCreateSnapshots &&
+          is_rule_enabled("control.refuse_snapshot_in_full_pool")) {
+        return check_pool_space(requests_.back());
+      }
       needs_proposal_ = true;
       propose_requests();
   }
+}
+
+// In a full pool, a new snapshot would make its volumes' overwrites fail at once.
+void AdminService::check_pool_space(PendingRequest& request) {
+  request.precondition.reset();
+  const auto set_precondition =
+      [this, token = request.envelope.token](const std::vector<NodeMetrics>& metrics) {
+        Result<void> precondition;
+        if (std::ranges::any_of(
+                metrics, [](const auto& node) { return node.total.pool_full_shard_count != 0; })) {
+          precondition = make_error(ENOSPC,
+                                    "the pool is full, so overwrites would fail after a "
+                                    "snapshot; see 'symblock status'");
+        }
+        for (PendingRequest& pending : requests_) {
+          if (pending.envelope.token == token) pending.precondition = precondition;
+        }
+        needs_proposal_ = true;
+        propose_requests();
+      };
+  collector_.collect_metrics(list_up_node_ids(*context_.get_map(), NodeRole::kPool),
+                             set_precondition, {}, kMaxPoolCheckWait);
 }
 
 Result<void> AdminService::admit_request(const Identity& peer, AdminRequest& request) {
@@ -220,7 +248,9 @@ void AdminService::propose_requests() {
         needs_proposal_ = true;
         continue;
       }
-      if (request.read_sequence != 0 || !execute_admin_request(editor, request.envelope)) continue;
+      if (request.read_sequence != 0 || !request.precondition ||
+          !execute_admin_request(editor, request.envelope, *request.precondition))
+        continue;
       if (is_pin) pinned_volume_ids.insert(change.ids);
       request.is_proposed = true;
       has_executed = true;

@@ -35,6 +35,7 @@ class AdminService {
     // For kStopCluster, once every slice is clean: when the wait for the pool's records ends.
     std::optional<Timestamp> record_deadline{};
     MapVersion checked_version = 0;  // The last one in which a snapshot request was in progress.
+    std::optional<Result<void>> precondition{std::in_place};  // Unset while it is being checked.
   };
 
   Result<void> admit_request(const Identity& peer, AdminRequest& request);
@@ -43,6 +44,7 @@ class AdminService {
   void reply_with_volume_usage(ChannelId channel_id, uint64_t token);
   void reply_with_open_volumes(ChannelId channel_id, const AdminEnvelope& envelope);
   void start_scrub(ChannelId channel_id, const AdminEnvelope& envelope);
+  void check_pool_space(PendingRequest& request);
   void propose_requests();
   std::optional<AdminReply> find_outcome(PendingRequest& request);
   void poll_sequence_records();

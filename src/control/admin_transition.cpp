@@ -286,14 +286,16 @@ bool is_receipt_expired(const ClusterMap& map, const AdminEnvelope& envelope) {
   return envelope.base_version < map.settings.dropped_receipt_version;
 }
 
-bool execute_admin_request(MapEditor& editor, const AdminEnvelope& envelope) {
+bool execute_admin_request(MapEditor& editor, const AdminEnvelope& envelope,
+                           const Result<void>& precondition) {
   const ClusterMap& map = editor.get_map();
   if (map.find_receipt(envelope.token) != nullptr || is_receipt_expired(map, envelope))
     return false;
   Receipt receipt{.id = envelope.token, .version = map.version};
-  const Result<void> result = check_request_current(map, envelope).and_then([&] {
-    return execute_operation(editor, envelope, receipt.first_id);
-  });
+  const Result<void> result =
+      precondition.and_then([&] { return check_request_current(map, envelope); }).and_then([&] {
+        return execute_operation(editor, envelope, receipt.first_id);
+      });
   if (!result) {
     receipt.error = {result.error().code, result.error().message.substr(0, kMaxReceiptMessageSize)};
   }

@@ -12,7 +12,9 @@ inline constexpr size_t kMaxReceiptCount = 1024;
 bool is_receipt_expired(const ClusterMap& map, const AdminEnvelope& envelope);
 
 // Executes the request and stores its outcome, an error too, as a receipt. Does nothing, and
-// returns false, if it has a receipt or that receipt has expired.
-bool execute_admin_request(MapEditor& editor, const AdminEnvelope& envelope);
+// returns false, if it has a receipt or that receipt has expired. An error in `precondition`
+// becomes the outcome.
+bool execute_admin_request(MapEditor& editor, const AdminEnvelope& envelope,
+                           const Result<void>& precondition = {});
 
 }  // namespace symblock

@@ -3,6 +3,7 @@
 
 #include <cerrno>
 
+#include "base/test_hooks.hpp"
 #include "block/storage_limits.hpp"
 #include "simulation/scenarios/part_frames.hpp"
 #include "simulation/scenarios/scenario.hpp"
@@ -48,8 +49,25 @@ void run_full_pool_scenario(std::string_view rule, const std::function<void(Scen
     for (const uint64_t block : {kBlock, kNextBlock}) scenario.read(1, block);
   };
   const ClusterOptions options = make_snapshot_space_options();
+  // As if the pool had filled between a creation's check and its cut.
+  missing_rule = "control.refuse_snapshot_in_full_pool";
   EXPECT_EQ(run_script(fill_and_run, options, 1), "");
   EXPECT_EQ(run_script(fill_and_run, options, 1, rule), "a full pool has accepted a new block");
+  missing_rule = {};
+}
+
+TEST(SnapshotSpace, FullPoolRefusesACreationAndKeepsTakingOverwrites) {
+  const auto script = [](Scenario& scenario) {
+    write_until_full(scenario);
+    std::optional<int> error;
+    scenario.submit_admin_request(
+        {.operation = AdminOperation::kCreateSnapshots, .names = {scenario.volume.name + "@full"}},
+        [&](const Result<AdminReply>& reply) { error = reply ? 0 : reply.error().code; });
+    scenario.wait_until("the command completes", [&] { return error.has_value(); });
+    Scenario::require(error == ENOSPC && scenario.get_map()->snapshots->empty(), "a refusal");
+    scenario.write(0);
+  };
+  EXPECT_EQ(run_script(script, make_snapshot_space_options(), 1), "");
 }
 
 TEST(SnapshotSpace, OverwritesFillThePoolAndADeletionReturnsAllSpace) {

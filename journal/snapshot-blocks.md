@@ -28,6 +28,10 @@ be a trim or a clean block, of which the list has nothing.
 **A repair asks the pool for the block in its oldest snapshot.** A read of the volume returns the newer version. That proves nothing
 about a preserved one, and hides an intact copy in the history. The same read also answers whether the version is still needed.
 
+The first version asked that only in a recovering home. In seed 4000002192 a snapshot was deleted, the other copy dropped the preserved version,
+and the home reported its own damaged one as a lost write, which failed a flush. It was one of two failures in the first 1,500 seeds. The other
+was a repeated FUA trim in a full file system, which shares the `ENOSPC` of its flush also without snapshots.
+
 ## Reads
 
 Within a home, a snapshot is another volume ID: the cut is in its high 30 bits. It therefore overlaps no lock, record or pool read of

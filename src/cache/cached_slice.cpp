@@ -151,6 +151,16 @@ void CachedSlice::preserve_replaced_blocks(const RecordHeader& header, SnapshotC
   }
 }
 
+bool CachedSlice::is_obsolete(const Slot& slot) const {
+  if (slot.state != SlotState::kPreserved) return false;
+  const SnapshotCuts cuts = cache_.get_cuts(slot.address.volume_id);
+  const auto is_replacement = [&](const Slot* other) {
+    return other->version > slot.version && !is_retained(slot.version, other->version, cuts);
+  };
+  return !is_in_any_snapshot(slot.version, cuts) ||
+         std::ranges::any_of(cache_.arena.list_dirty_versions(slot.address), is_replacement);
+}
+
 void CachedSlice::release_dirty_slot(Slot& slot) {
   dirty_index_.remove_block(slot.address);
   cache_.arena.release(slot);

@@ -65,6 +65,9 @@ class CachedSlice {
   [[nodiscard]] std::optional<WriteVersion> find_version(const BlockAddress& address) const;
   // Returns the committed, preserved or logged slot that has this version of a block, or null.
   [[nodiscard]] Slot* find_slot(const BlockAddress& address, WriteVersion version);
+  // Whether `slot` is preserved, and either no snapshot has it or a newer dirty version replaces it
+  // in all of them. Other copies may have dropped it.
+  [[nodiscard]] bool is_obsolete(const Slot& slot) const;
   // When the slice's next destage by age is due. A mirror has it too, so it outlasts a move.
   [[nodiscard]] Timestamp get_destage_deadline() const { return destage_deadline_; }
   void set_destage_deadline(Timestamp deadline) { destage_deadline_ = deadline; }

@@ -20,14 +20,6 @@ Duration get_pass_period(const ControllerOptions& options) {
   return options.max_dirty_age - 2 * (options.max_dirty_age / kOverdueDivisor);
 }
 
-// Whether the slot's volume is deleted, or every snapshot for which it was preserved.
-bool is_obsolete(const ShardContext& shard, const Slot& slot) {
-  const VolumeId volume_id = slot.address.volume_id;
-  return shard.router.find_volume(volume_id) == nullptr ||
-         (slot.state == SlotState::kPreserved &&
-          !is_in_any_snapshot(slot.version, shard.cache.get_cuts(volume_id)));
-}
-
 }  // namespace
 
 Destager::Destager(HomeContext& home, ReplicatedLog& log, DurableWriter& writer,
@@ -151,7 +143,8 @@ std::vector<const Slot*> Destager::take_slots(DestagePass& pass, size_t max_bloc
     if (!slots.empty() && slots.size() + versions.size() > max_block_count) break;
     bool is_damaged = false;
     for (Slot* slot : versions) {
-      if (is_obsolete(home_.shard, *slot)) {
+      if (home_.shard.router.find_volume(slot->address.volume_id) == nullptr ||
+          home_.cache.is_obsolete(*slot)) {
         home_.cache.mark_clean(*slot);
       } else if (!repairer_.verify_slot(*slot)) {
         is_damaged = true;

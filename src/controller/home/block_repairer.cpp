@@ -30,6 +30,14 @@ SnapshotCuts get_block_cuts(const ShardContext& shard, const BlockAddress& addre
              : shard.cache.get_cuts(address.volume_id);
 }
 
+// A newer version replaces `version` only if it does so in the oldest snapshot that has it. Returns
+// that snapshot's cut_version, or 0 if there is none.
+MapVersion find_deciding_cut(const ShardContext& shard, const BlockAddress& address,
+                             WriteVersion version) {
+  const SnapshotCut* cut = find_oldest_cut(version, get_block_cuts(shard, address));
+  return cut == nullptr ? 0 : cut->cut_version;
+}
+
 }  // namespace
 
 BlockIntegrity BlockRepairer::check_slot(Slot& slot) {
@@ -83,7 +91,10 @@ void BlockRepairer::retry_repairs() {
 }
 
 void BlockRepairer::start_attempt(const BlockVersion& block, Repair& repair) {
-  repair = {.loss_version = repair.loss_version};
+  const Slot* slot = home_.cache.find_slot(block.first, block.second);
+  repair = {.loss_version = repair.loss_version,
+            .cut_version = find_deciding_cut(home_.shard, block.first, block.second),
+            .was_obsolete = slot != nullptr && home_.cache.is_obsolete(*slot)};
   const auto count_request = [&](bool is_sent) {
     repair.awaited_reply_count += is_sent ? 1 : 0;
     repair.has_unreachable_copy |= !is_sent;
@@ -98,7 +109,7 @@ void BlockRepairer::start_attempt(const BlockVersion& block, Repair& repair) {
   repair.replica_count = count_pool_replicas(home_.get_base_slice(), ReplicaState::kInSync);
   repair.has_unreachable_copy |= repair.replica_count == 0;
   for (size_t index = 0; index < repair.replica_count; ++index) {
-    count_request(ask_pool(block, index));
+    count_request(ask_pool(block, repair.cut_version, index));
   }
 }
 
@@ -126,7 +137,8 @@ bool BlockRepairer::ask_cache(const BlockVersion& block, const CacheCopy& copy) 
   return output != nullptr;
 }
 
-bool BlockRepairer::ask_pool(const BlockVersion& block, size_t replica_index) {
+bool BlockRepairer::ask_pool(const BlockVersion& block, MapVersion cut_version,
+                             size_t replica_index) {
   const auto handle_pool_reply = [this, block](PoolStatus status, ByteSpan body) {
     if (status != PoolStatus::kOk) body = {};
     consume_value<BlockBitmap>(body);
@@ -134,12 +146,9 @@ bool BlockRepairer::ask_pool(const BlockVersion& block, size_t replica_index) {
     handle_report(block, Source::kPool, is_answered ? std::optional(body) : std::nullopt);
   };
   const auto [volume_id, block_index] = block.first;
-  // A newer version replaces this one only if it does so in the oldest snapshot that has it.
-  const SnapshotCut* cut = find_oldest_cut(block.second, get_block_cuts(home_.shard, block.first));
-  return home_.shard.pool.send_read(
-      get_routing_key(volume_id, block_index),
-      {0, volume_id, block_index, 1, kPoolReadVersion, cut == nullptr ? 0 : cut->cut_version},
-      home_.bind_callback(handle_pool_reply), replica_index);
+  return home_.shard.pool.send_read(get_routing_key(volume_id, block_index),
+                                    {0, volume_id, block_index, 1, kPoolReadVersion, cut_version},
+                                    home_.bind_callback(handle_pool_reply), replica_index);
 }
 
 void BlockRepairer::handle_report(const BlockVersion& block, Source source,
@@ -179,14 +188,22 @@ bool BlockRepairer::has_replacing_record(const BlockVersion& block) const {
   });
 }
 
-BlockRepairer::Verdict BlockRepairer::choose_verdict(const BlockVersion& block,
-                                                     const LogRecord* record,
+BlockRepairer::Verdict BlockRepairer::choose_verdict(const Slot& slot, const LogRecord* record,
                                                      const Repair& repair) const {
+  const BlockVersion block{slot.address, slot.version};
+  // Since the deletion of its snapshot, no copy has had to keep it.
+  const bool is_preserved =
+      slot.state == SlotState::kPreserved && is_rule_enabled("ignore_damage_of_deleted_snapshot");
+  if (is_preserved && repair.was_obsolete) return Verdict::kReplaced;
+  if (is_preserved &&
+      repair.cut_version != find_deciding_cut(home_.shard, slot.address, slot.version)) {
+    return Verdict::kUndecided;
+  }
   // A recovering home only destages, and the pool keeps the higher version. One that not every
   // replica has is from an interrupted write, and may still be undone.
   const bool is_recovering = home_.slice.is_recovering;
   if (has_replacing_record(block)) return Verdict::kReplaced;
-  if (is_recovering && repair.newer_replica_count != 0 &&
+  if ((is_recovering || is_preserved) && repair.newer_replica_count != 0 &&
       is_rule_enabled("ignore_replaced_damage")) {
     if (!is_rule_enabled("require_replicated_replacement")) return Verdict::kReplaced;
     if (repair.replica_count < 2) return Verdict::kUndecided;
@@ -217,7 +234,7 @@ void BlockRepairer::finish_attempt(const BlockVersion& block) {
   const auto position = std::ranges::find(
       log, block.second, [](const LogRecord& record) { return record.header.version; });
   LogRecord* record = position == log.end() ? nullptr : &*position;
-  const Verdict verdict = choose_verdict(block, record, repair);
+  const Verdict verdict = choose_verdict(*slot, record, repair);
   if (verdict == Verdict::kUndecided) {
     repairs_.emplace(block, repair);
     return;

@@ -44,6 +44,9 @@ class BlockRepairer {
     size_t replica_count = 0;
     size_t newer_replica_count = 0;  // Those that report a version above the damaged one.
     MapVersion loss_version = 0;  // The map version at which an attempt first found no intact copy.
+    MapVersion cut_version =
+        0;                      // Of the snapshot that the pool was asked for, or 0 for the volume.
+    bool was_obsolete = false;  // At the start of the attempt, by CachedSlice::is_obsolete.
 
     [[nodiscard]] WriteVersion get_version(Source source) const {
       return reported_versions.at(static_cast<size_t>(source));
@@ -52,20 +55,23 @@ class BlockRepairer {
 
   // What becomes of a version that has no intact copy.
   enum class Verdict : uint8_t {
-    kReplaced,   // Nothing needs it, because a newer version is certain to remain.
-    kUnshared,   // Its record has never left this cache, and so was never acknowledged.
-    kUndecided,  // The only in-sync replica has a newer version, which a second one must get.
+    kReplaced,  // Nothing needs it, because a newer version is certain to remain.
+    kUnshared,  // Its record has never left this cache, and so was never acknowledged.
+    // The only in-sync replica has a newer version, which a second one must get. Or the snapshot
+    // that the pool was asked for has been deleted.
+    kUndecided,
     kLost,
   };
 
   void start_attempt(const BlockVersion& block, Repair& repair);
   [[nodiscard]] bool ask_cache(const BlockVersion& block, const CacheCopy& copy);
-  [[nodiscard]] bool ask_pool(const BlockVersion& block, size_t replica_index);
+  [[nodiscard]] bool ask_pool(const BlockVersion& block, MapVersion cut_version,
+                              size_t replica_index);
   // `report` ends with a version, and starts with that version's checksum and contents if the
   // source has them. It is empty if the source has nothing, and missing if it was not reached.
   void handle_report(const BlockVersion& block, Source source, std::optional<ByteSpan> report);
-  // `record` is null if `block` is committed.
-  [[nodiscard]] Verdict choose_verdict(const BlockVersion& block, const LogRecord* record,
+  // `record` is null if `slot` is committed.
+  [[nodiscard]] Verdict choose_verdict(const Slot& slot, const LogRecord* record,
                                        const Repair& repair) const;
   [[nodiscard]] bool has_replacing_record(const BlockVersion& block) const;
   void finish_attempt(const BlockVersion& block);

@@ -183,8 +183,9 @@ TEST(SnapshotCache, DamagedPreservedVersionIsRepairedFromThePoolsHistory) {
   run_scenario("repair_snapshot_version", [](Scenario& scenario) {
     const SnapshotHandle snapshot = preserve_block(scenario);
     SimulatedNode& home = scenario.get_home();
-    // The pool has both versions, and the mirror does not learn that.
-    FrameTrap& trap = scenario.add_trap(match_frames(kPoolReply, {}, home.get_host()));
+    // Only one replica gets both versions.
+    FrameTrap& trap = scenario.add_trap(
+        match_frames(kPoolWrite, home.get_host(), scenario.get_replica(1).get_host()));
     scenario.submit_flush(1);
     scenario.run_for(kShortDelay);
     scenario.wait_for_trap(trap);
@@ -192,8 +193,28 @@ TEST(SnapshotCache, DamagedPreservedVersionIsRepairedFromThePoolsHistory) {
     scenario.destroy_node(home);
     scenario.end_faults();
     scenario.flush(1);
+    scenario.destroy_node(scenario.get_replica(0));
     finish_with_snapshot(scenario, snapshot);
   });
+}
+
+TEST(SnapshotCache, DamagedVersionOfADeletedSnapshotFailsNoFlush) {
+  for (const bool has_later_snapshot : {false, true}) {
+    run_scenario("ignore_damage_of_deleted_snapshot", [=](Scenario& scenario) {
+      const SnapshotHandle deleted = snapshot_dirty_block(scenario);
+      scenario.trim(0);
+      if (has_later_snapshot) scenario.create_snapshot(scenario.volume);
+      scenario.delete_snapshot(deleted);
+      for (SimulatedNode* node : {&scenario.get_home(), &scenario.get_mirror()}) {
+        corrupt_cached_block(*node, {scenario.volume.id, kBlock});
+      }
+      SimulatedNode& target = scenario.get_spare_node();
+      scenario.start_copy(target);
+      wait_for_new_mirror(scenario, target);
+      scenario.flush(1);
+      scenario.finish_scenario();
+    });
+  }
 }
 
 TEST(SnapshotCache, ShutdownWithoutTheDatabaseStoresThePreservedVersion) {

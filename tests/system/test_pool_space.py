@@ -209,3 +209,31 @@ def test_a_disk_is_drained_removed_added_and_replaced_under_load(define_cluster)
     empty_caches(cluster)
     cluster.destroy_nodes("pool-3")
     assert_contents(cluster, "disk", data)
+
+
+def test_overwrites_of_a_snapshot_fill_the_pool_and_its_deletion_returns_the_space(start_cluster):
+    cluster = start_cluster(cache_size="256M", destage_age="1h", **SMALL_POOL)
+    size = cluster.get_status()["pool_nodes"][0]["capacity_bytes"] * 2 // 3 // MIB * MIB
+    old_data = create_filled_volume(cluster, "disk", size)
+    cluster.run_command("snapshot", "create", "disk@old")
+    disk = open_disk(cluster, "disk")
+    new_data = bytearray(old_data)
+    with pytest.raises(nbd.Error) as raised:
+        for offset in range(0, size, MIB):
+            disk.write(payload := os.urandom(MIB), offset)
+            new_data[offset:offset + MIB] = payload
+    assert raised.value.errnum == errno.ENOSPC
+    cluster.kill_nodes("controller-2")
+    disk.write(new_data[:MIB])
+    disk.flush()
+    wait_until(lambda: cluster.run_query("volume", "show", "disk")["snapshot_bytes"] == offset,
+               "the snapshot to hold each overwritten block")
+    assert cluster.get_status()["snapshot_bytes"] == offset
+    assert "held by snapshots" in cluster.run_command("status").stdout
+    assert_contents(cluster, "disk@old", old_data)
+    assert_contents(cluster, "disk", new_data)
+
+    cluster.run_command("snapshot", "delete", "disk@old", "--detach")
+    wait_until(lambda: get_pool_used_bytes(cluster) == 2 * size, "the space to return")
+    assert cluster.run_query("volume", "show", "disk")["snapshot_bytes"] == 0
+    assert_contents(cluster, "disk", overwrite_volume(cluster, "disk"))

@@ -225,7 +225,7 @@ def test_overwrites_of_a_snapshot_fill_the_pool_and_its_deletion_returns_the_spa
     assert raised.value.errnum == errno.ENOSPC
     cluster.kill_nodes("controller-2")
     disk.write(new_data[:MIB])
-    disk.flush()
+    disk.handle.flush()
     wait_until(lambda: cluster.run_query("volume", "show", "disk")["snapshot_bytes"] == offset,
                "the snapshot to hold each overwritten block")
     assert cluster.get_status()["snapshot_bytes"] == offset

@@ -191,6 +191,8 @@ TEST(SnapshotCache, DamagedPreservedVersionIsRepairedFromThePoolsHistory) {
     scenario.wait_for_trap(trap);
     corrupt_cached_block(scenario.get_mirror(), {scenario.volume.id, kBlock});
     scenario.destroy_node(home);
+    scenario.wait_for_eviction(home);
+    scenario.run_for(kShortDelay);
     scenario.end_faults();
     scenario.flush(1);
     scenario.destroy_node(scenario.get_replica(0));

@@ -78,8 +78,10 @@ struct alignas(64) Slot {
     inverted_state = ~static_cast<uint8_t>(next_state);
   }
   [[nodiscard]] bool is_dirty() const { return is_dirty_state(state); }
+  // Only a block that was read from the pool, and so has version 0, may be a snapshot's.
   [[nodiscard]] RoutingKey get_key() const {
-    return get_routing_key(address.volume_id % (VolumeId{1} << kVolumeIdBits), address.block_index);
+    return get_routing_key(version == 0 ? get_base_volume_id(address.volume_id) : address.volume_id,
+                           address.block_index);
   }
   [[nodiscard]] bool is_state_intact() const {
     return (static_cast<uint8_t>(state) ^ inverted_state) == UINT8_MAX;

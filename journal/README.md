@@ -3,6 +3,7 @@
 ## Design and source
 
 - [Design review](design-review.md)
+- [CPU placement](cpu-placement.md)
 - [Large messages without intermediate copies](direct-transfers.md)
 - [The event loop: batches, output buffers and polling](event-loop.md)
 - [Assumptions about NBD, etcd, io_uring and file systems](external-specifications.md)
@@ -84,6 +85,7 @@
 
 - [A broken path to one controller stalled a host for long](broken-host-paths.md)
 - [Concurrent long trims evicted healthy controllers](concurrent-listings.md)
+- [Receiving datagrams without io_uring](datagram-input.md)
 - [Small requests as datagrams](datagram-transport.md)
 - [A program that exited with open handles crashed](exit-during-handshake.md)
 - [Trims and queries of holes](extent-listing.md)

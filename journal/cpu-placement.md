@@ -1,0 +1,33 @@
+# CPU placement
+
+## Problem
+
+The main job keeps 28 of 32 vCPUs polling. A control, copy, pool or etcd thread that wakes on a shard's CPU delays all of that shard's requests.
+Shards waited for a CPU 0.7% of the time, which is much for a limit on the slowest 1%. In a takeover, two polling threads shared one CPU for up to 175 of 300 ms.
+
+## Measurements
+
+`vireo` with 8 controllers of 2 shards and 12 host threads, with 20 requests each. A script changed the affinities every second. Cells are k ops/s and p99 in ms,
+each the median of three seconds.
+
+| Steal time | No placement | Shards pinned, all other threads elsewhere | The same, but hosts anywhere | Hosts pinned too |
+|---|---|---|---|---|
+| 0.1% | 439, 1.8 | 462, 1.5 | 464, 1.4 | 465, 1.5 |
+| 0.5% | 456, 1.8 | 477, 1.4 | 479, 1.4 | 484, 1.4 |
+| 0.9% | 472, 1.8 | 475, 1.7 | 483, 1.6 | 483, 1.6 |
+| 1.8% | 394, 159 | 405, 2.3 | 408, 2.2 | 419, 1.9 |
+| 6.0% | 309, 191 | 375, 3.4 | 400, 2.6 | 413, 2.1 |
+
+The first column always followed an open loop that may have left a backlog, so its two long tails are not evidence. Placing the cluster's own threads gives most
+of the gain, so neither the library nor the load generator pins anything. With one shard per controller and 14 idle vCPUs, pinning changed nothing.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A list of CPUs per node in the cluster file | `init` does not know the machines' CPUs, so it could not be the default. |
+| Busy threads claim CPUs in shared memory, and the others follow | It needs a file that all users can write, and etcd cannot take part. |
+| Every process derives the shards' CPUs from the cluster file and its affinity mask | Chosen. `CPUAffinity` selects the CPUs, and `pin_shards = false` turns it off. |
+
+Two clusters on one machine derive the same CPUs. So a shard claims its CPU with an abstract socket name, and is not pinned if all are taken.
+Containers with separate network namespaces and the same CPUs do not see each other's claims.

@@ -71,7 +71,7 @@ Result<void> SnapshotClient::make_durable(std::span<const VolumeSnapshot> snapsh
     return is_snapshot_durable(*map, entry.volume->id, entry.snapshot->cut_version);
   };
   if (std::ranges::all_of(snapshots, is_durable)) return {};
-  const Result<void> result = send_change(
+  Result<void> result = send_change(
       make_snapshot_request(AdminOperation::kFlushSnapshots, snapshots), kSnapshotRequestTimeout);
   if (result || result.error().code != ETIMEDOUT) return result;
   return make_error(ETIMEDOUT,

@@ -114,7 +114,9 @@ Result<void> rename_volume(MapEditor& editor, std::string_view name, const std::
 
 Result<void> delete_volumes(MapEditor& editor, std::span<const std::string> names) {
   return get_volumes(editor.get_map(), names).map([&](const std::vector<Volume>& volumes) {
-    for (const Volume& volume : volumes) editor.erase_volume(volume.id);
+    std::set<VolumeId> ids;
+    for (const Volume& volume : volumes) ids.insert(volume.id);
+    editor.erase_volumes(ids);
     erase_grants_of_deleted_volumes(editor);
   });
 }

@@ -179,18 +179,16 @@ void MapEditor::erase_node(NodeId id) {
   edit_table(&ClusterMap::nodes).erase(id);
 }
 
-void MapEditor::erase_volume(VolumeId id) {
-  const Volume* volume = map_.find_volume(id);
-  if (volume == nullptr) return;
-  edited_volumes_.insert(id);
-  edit_table(&ClusterMap::volume_ids).erase(volume->name);
-  edit_table(&ClusterMap::volumes).erase(id);
-  std::vector<Snapshot> snapshots;
-  for (const Snapshot& snapshot : std::views::values(*map_.snapshots)) {
-    if (!std::ranges::binary_search(snapshot.volume_ids, id)) continue;
-    remove_snapshot_volume(snapshots.emplace_back(snapshot), id);
+void MapEditor::erase_volumes(const std::set<VolumeId>& ids) {
+  for (const VolumeId id : ids) {
+    const Volume* volume = map_.find_volume(id);
+    if (volume == nullptr) continue;
+    edited_volumes_.insert(id);
+    edit_table(&ClusterMap::volume_ids).erase(volume->name);
+    edit_table(&ClusterMap::volumes).erase(id);
   }
-  replace_snapshots(snapshots);
+  replace_snapshots(reduce_snapshots(
+      map_, [&](const Snapshot& /*snapshot*/, VolumeId id) { return ids.contains(id); }));
 }
 
 void MapEditor::erase_session(SessionId id) {

@@ -57,8 +57,9 @@ class MapEditor {
   void erase_attachment(AttachmentId id);
   void erase_host(HostId id);
   void erase_node(NodeId id);
-  // Also removes it from its snapshots, and erases those that have no other volume.
-  void erase_volume(VolumeId id);
+  // Also removes them from their snapshots, and erases those that have no other volume.
+  void erase_volumes(const std::set<VolumeId>& ids);
+  void erase_volume(VolumeId id) { erase_volumes({id}); }
   void erase_session(SessionId id);
   void erase_receipt(uint64_t token);
   // Returns the first of `count` consecutive IDs that no session has ever had.

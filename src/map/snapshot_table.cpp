@@ -62,9 +62,15 @@ bool has_volumes_of(const ClusterMap& map, const ClusterMap& previous) {
 
 }  // namespace
 
-void remove_snapshot_volume(Snapshot& snapshot, VolumeId id) {
-  std::erase(snapshot.volume_ids, id);
-  std::erase(snapshot.held_volume_ids, id);
+std::vector<Snapshot> reduce_snapshots(const ClusterMap& map, const MemberPredicate& is_removed) {
+  std::vector<Snapshot> snapshots;
+  for (const Snapshot& snapshot : std::views::values(*map.snapshots)) {
+    const auto is_removed_id = [&](VolumeId id) { return is_removed(snapshot, id); };
+    if (std::ranges::none_of(snapshot.volume_ids, is_removed_id)) continue;
+    std::erase_if(snapshots.emplace_back(snapshot).volume_ids, is_removed_id);
+    std::erase_if(snapshots.back().held_volume_ids, is_removed_id);
+  }
+  return snapshots;
 }
 
 bool is_snapshot_durable(const ClusterMap& map, VolumeId volume_id, MapVersion cut_version) {
@@ -95,13 +101,22 @@ EntryTable<VolumeId, std::vector<SnapshotCut>> index_volume_cuts(const ClusterMa
         const Snapshot* previous = base == nullptr ? nullptr : base->find_snapshot(id);
         const std::optional<SnapshotCut> previous_cut = get_snapshot_cut(previous);
         const std::optional<SnapshotCut> cut = get_snapshot_cut(snapshot);
-        if (cut && cut == previous_cut && snapshot->volume_ids == previous->volume_ids) return;
-        for (size_t index = 0; previous_cut && index < previous->volume_ids.size(); ++index) {
-          std::vector<SnapshotCut>& cuts = edit_cuts(previous->volume_ids[index]);
-          cuts.erase(std::ranges::find(cuts, *previous_cut));
+        const auto list_other_ids = [&](const Snapshot& source, const Snapshot* other) {
+          if (cut != previous_cut) return source.volume_ids;
+          std::vector<VolumeId> ids;
+          std::ranges::set_difference(source.volume_ids, other->volume_ids,
+                                      std::back_inserter(ids));
+          return ids;
+        };
+        if (previous_cut) {
+          for (const VolumeId volume_id : list_other_ids(*previous, snapshot)) {
+            std::vector<SnapshotCut>& cuts = edit_cuts(volume_id);
+            cuts.erase(std::ranges::find(cuts, *previous_cut));
+          }
         }
-        for (size_t index = 0; cut && index < snapshot->volume_ids.size(); ++index) {
-          edit_cuts(snapshot->volume_ids[index]).push_back(*cut);
+        if (!cut) return;
+        for (const VolumeId volume_id : list_other_ids(*snapshot, previous)) {
+          edit_cuts(volume_id).push_back(*cut);
         }
       });
   if (base != nullptr && edited_cuts.empty()) return base->volume_cuts;

@@ -1,6 +1,9 @@
 // The map's table of volume snapshots: its limits, its validation, and the cuts derived from it.
 #pragma once
 
+#include <array>
+#include <functional>
+
 #include "map/cluster_map.hpp"
 
 namespace symblock {
@@ -21,7 +24,10 @@ inline bool is_being_cut(const Snapshot& snapshot) {
 inline bool has_snapshot_volume(const Snapshot& snapshot, VolumeId id) {
   return std::ranges::binary_search(snapshot.volume_ids, id);
 }
-void remove_snapshot_volume(Snapshot& snapshot, VolumeId id);
+
+using MemberPredicate = std::function<bool(const Snapshot&, VolumeId)>;
+// Returns copies of the snapshots that have a volume for which `is_removed` holds, without those.
+std::vector<Snapshot> reduce_snapshots(const ClusterMap& map, const MemberPredicate& is_removed);
 
 // Whether the pool has all blocks of the volume's snapshot with that cut. False if there is none.
 // Takes logarithmic time.

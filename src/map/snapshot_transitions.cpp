@@ -7,7 +7,6 @@
 #include "map/attachments.hpp"
 #include "map/cut_transitions.hpp"
 #include "map/data_loss.hpp"
-#include "map/snapshot_table.hpp"
 
 namespace symblock {
 namespace {
@@ -198,20 +197,14 @@ Result<void> check_snapshots_deletable(const ClusterMap& map,
   return {};
 }
 
-void remove_snapshot_volumes(MapEditor& editor,
-                             const std::function<bool(const Snapshot&, VolumeId)>& is_removed) {
-  const ClusterMap& map = editor.get_map();
-  std::vector<Snapshot> snapshots;
+void remove_snapshot_volumes(MapEditor& editor, const MemberPredicate& is_removed) {
   std::set<VolumeId> pruned_ids;
-  for (const auto& [id, snapshot] : *map.snapshots) {
-    for (const VolumeId volume_id : snapshot.volume_ids) {
-      if (!is_removed(snapshot, volume_id)) continue;
-      if (snapshots.empty() || snapshots.back().id != id) snapshots.push_back(snapshot);
-      remove_snapshot_volume(snapshots.back(), volume_id);
-      if (snapshot.cut_version != 0) pruned_ids.insert(volume_id);
-    }
-  }
-  editor.replace_snapshots(snapshots);
+  editor.replace_snapshots(
+      reduce_snapshots(editor.get_map(), [&](const Snapshot& snapshot, VolumeId id) {
+        if (!is_removed(snapshot, id)) return false;
+        if (snapshot.cut_version != 0) pruned_ids.insert(id);
+        return true;
+      }));
   raise_prune_versions(editor, pruned_ids);
 }
 

@@ -8,6 +8,7 @@
 
 #include "map/map_editor.hpp"
 #include "map/snapshot_names.hpp"
+#include "map/snapshot_table.hpp"
 
 namespace symblock {
 
@@ -37,7 +38,6 @@ Result<void> check_snapshots_deletable(const ClusterMap& map,
 
 // Removes each volume from the snapshots for which `is_removed` holds, and has the pool drop the
 // versions that only those needed.
-void remove_snapshot_volumes(MapEditor& editor,
-                             const std::function<bool(const Snapshot&, VolumeId)>& is_removed);
+void remove_snapshot_volumes(MapEditor& editor, const MemberPredicate& is_removed);
 
 }  // namespace symblock

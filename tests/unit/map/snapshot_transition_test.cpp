@@ -114,6 +114,24 @@ TEST_F(SnapshotTransitionTest, EachSnapshotKeepsItsSizeAndNoOtherSizeIsStored) {
   EXPECT_EQ(get_entry("a@z").volume->earlier_sizes.size(), 2);
 }
 
+TEST_F(SnapshotTransitionTest, DeletionOfManyVolumesEditsTheSnapshotsOnce) {
+  NameList volume_names;
+  NameList snapshot_names{"a@x"};
+  for (int index = 0; index < 3000; ++index) {
+    snapshot_names.push_back(volume_names.emplace_back(fmt::format("v{}", index)) + "@x");
+  }
+  run_transition(
+      [&](MapEditor& editor) { return create_volumes(editor, volume_names, kExtentSize, {}); });
+  ASSERT_EQ(request_snapshots(snapshot_names), 0);
+  run_cut();
+  commit([&](MapEditor& editor) {
+    EXPECT_TRUE(delete_volumes(editor, volume_names));
+    EXPECT_EQ(editor.get_edit_count(), 2 * volume_names.size() + 1);
+  });
+  EXPECT_EQ(get_map().volume_cuts->size(), 1);
+  EXPECT_THAT(get_entry("a@x").snapshot->volume_ids, testing::SizeIs(1));
+}
+
 TEST_F(SnapshotTransitionTest, GrantWithoutSnapshotsCountsAsARevocation) {
   const auto grant = [&](bool allows_snapshots) {
     return run_transition([&](MapEditor& editor) {

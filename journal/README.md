@@ -182,6 +182,7 @@
 - [Work for every slice at each tick and map version](repair-of-many-slices.md)
 - [A restarted pool node could not return beside its replacement](returning-replicas.md)
 - [Histories in the pool's index](snapshot-history.md)
+- [One instant for a group of volumes](snapshot-cut.md)
 - [A snapshot's blocks in the caches, their reads and their space](snapshot-blocks.md)
 - [Stalled disks](stalled-disks.md)
 - [Two in-sync replicas differed after a load](write-added-during-a-load.md)

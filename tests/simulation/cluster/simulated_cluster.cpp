@@ -174,11 +174,11 @@ void SimulatedCluster::wait_for_redundancy() {
 void SimulatedCluster::wait_for_quiescence(bool has_workload) {
   // The balancer follows the workload for as long as it runs.
   run_admin_request({.operation = AdminOperation::kPauseBalancer});
-  // So do the dirty marks.
-  const auto is_caused_by_workload = [has_workload](const ClusterMap& previous,
-                                                    const ClusterMap& next) {
+  // So do the dirty marks and the snapshots. A refused creation changes only the receipts.
+  const auto is_caused_by_workload = [&](const ClusterMap& previous, const ClusterMap& next) {
     return has_workload &&
-           (previous.volumes != next.volumes || previous.snapshots != next.snapshots) &&
+           (previous.volumes != next.volumes || previous.snapshots != next.snapshots ||
+            (environment_.options.has_snapshots && previous.receipts != next.receipts)) &&
            previous.base_slices == next.base_slices && previous.nodes == next.nodes &&
            previous.sessions == next.sessions;
   };

@@ -95,6 +95,15 @@ class RingBuilder {
 
 }  // namespace
 
+// The majority decides, so that one unusual controller does not move half of all copies.
+size_t choose_partner_count(const ClusterMap& map) {
+  int single_shard_margin = 0;
+  for (const auto& [id, node] : *map.nodes) {
+    if (node.role == NodeRole::kController) single_shard_margin += node.shard_count == 1 ? 1 : -1;
+  }
+  return single_shard_margin > 0 ? 4 : 2;
+}
+
 std::vector<ShardId> build_partner_ring(const ClusterMap& map) {
   auto controllers = *map.nodes | std::views::values | std::views::filter([](const Node& node) {
     return node.role == NodeRole::kController;

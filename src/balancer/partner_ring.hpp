@@ -7,9 +7,10 @@
 
 namespace symblock {
 
-// Half of them are in each direction. They divide a failed shard's load, and fewer would let more
-// records share a message (journal/takeover-overload.md).
-inline constexpr size_t kPartnerCount = 4;
+// Returns the partners per shard, half of which are in each direction. With fewer, more records
+// share a message, but at least four shards should divide a failed controller's load
+// (journal/partner-ring.md).
+size_t choose_partner_count(const ClusterMap& map);
 
 // Returns the shards of all controllers in `map`, whether or not they are up, so a failure or a
 // drain does not change the order. A new controller only adds its shards. As far as possible,

@@ -39,7 +39,8 @@ void SliceLayout::link_partners() {
     }
   };
   // The nearest partners are listed first.
-  for (size_t count = 1; count <= kPartnerCount / 2; ++count) {
+  const size_t partner_count = choose_partner_count(editor_.get_map());
+  for (size_t count = 1; count <= partner_count / 2; ++count) {
     for (const size_t step : {size_t{1}, ring.size() - 1}) {
       for (size_t index = 0; index < ring.size(); ++index) link_neighbors(index, step, count);
     }

@@ -26,9 +26,7 @@ void expect_all_partners(const ClusterMap& map, size_t shard_count) {
   const PeerTable table = list_peers(map);
   EXPECT_EQ(table.size(), shard_count);
   for (const auto& [shard, peers] : table) {
-    EXPECT_GE(peers.size(), kPartnerCount);
-    // A drain can make two shards of one controller second neighbors, which skip each other.
-    EXPECT_LE(peers.size(), kPartnerCount + (map.find_node(shard.node)->shard_count == 1 ? 0 : 1));
+    EXPECT_EQ(peers.size(), map.find_node(shard.node)->shard_count == 1 ? 4 : 2);
   }
 }
 
@@ -63,7 +61,7 @@ void admit_domains(MapBuilder& builder, uint32_t domain_count, uint32_t controll
   builder.admit_cluster(0);
 }
 
-TEST(PartnerTest, EveryShardHasFourPartnersInSeveralDomainsWherePossible) {
+TEST(PartnerTest, EveryShardHasItsPartnersInSeveralDomainsWherePossible) {
   for (const auto& [domain_count, controllers_per_domain, shard_count] : {std::tuple(2, 1, 6),
                                                                           {2, 8, 2},
                                                                           {3, 1, 1},
@@ -83,11 +81,12 @@ TEST(PartnerTest, EveryShardHasFourPartnersInSeveralDomainsWherePossible) {
     const ClusterMap& map = builder.get_map();
     const auto candidate_count =
         static_cast<size_t>(domain_count - 1) * controllers_per_domain * shard_count;
+    const size_t partner_count = shard_count == 1 ? 4 : 2;
     size_t extra_partner_count = 0;
     size_t conflict_count = 0;
     for (const auto& [shard, peers] : list_peers(map)) {
-      EXPECT_GE(peers.size(), std::min(kPartnerCount, candidate_count));
-      extra_partner_count += std::max(peers.size(), kPartnerCount) - kPartnerCount;
+      EXPECT_GE(peers.size(), std::min(partner_count, candidate_count));
+      extra_partner_count += std::max(peers.size(), partner_count) - partner_count;
       std::set<std::string> domains;
       for (const ShardId peer : peers) domains.insert(map.find_node(peer.node)->failure_domain);
       conflict_count += domains.size() == 1 ? 1 : 0;
@@ -95,7 +94,8 @@ TEST(PartnerTest, EveryShardHasFourPartnersInSeveralDomainsWherePossible) {
     // The ring is built by insertion, which does not always find an order without a conflict.
     EXPECT_LE(extra_partner_count, controllers_per_domain == 1 ? 0 : list_peers(map).size() / 4);
     if (domain_count > 2) {
-      EXPECT_EQ(conflict_count, 0);
+      EXPECT_LE(conflict_count,
+                shard_count == 1 || controllers_per_domain == 1 ? 0 : list_peers(map).size() / 8);
     }
   }
 }
@@ -131,6 +131,17 @@ TEST(PartnerTest, JoinKeepsTheOrderOfTheOtherShards) {
   }
 }
 
+TEST(PartnerTest, MajorityOfControllersDecidesThePartnerCount) {
+  for (const auto& [single_shard_count, partner_count] : {std::pair(2U, 2U), {3U, 4U}}) {
+    MapBuilder builder(16);
+    MapEditor editor(std::make_shared<ClusterMap>(builder.get_map()));
+    for (NodeId id = 1; id <= 5; ++id) {
+      editor.put_node({.id = id, .shard_count = id <= single_shard_count ? 1U : 8U});
+    }
+    EXPECT_EQ(choose_partner_count(editor.get_map()), partner_count);
+  }
+}
+
 TEST(PartnerTest, SwapsAlongTheRingEvenOutACrashBeforeTheRepairEnds) {
   for (const char* victim : {"c1", "c4", "c7"}) {
     SCOPED_TRACE(victim);
@@ -162,8 +173,8 @@ TEST(PartnerTest, JoinDrainAndRejoinCopyLittle) {
       // One of 8 controllers has 1024 copies, and 293 slices must also change their other shard.
       EXPECT_LE(count_copies_until_idle(builder), 1.6 * 1024);
       expect_all_partners(builder.get_map(), size_t{controller_count} * shard_count);
-      EXPECT_LE(count_max_shared_slices(builder.get_map()),
-                1.5 * 2048 / (controller_count * shard_count));
+      const uint32_t pair_count = controller_count * shard_count * (shard_count == 1 ? 2 : 1);
+      EXPECT_LE(count_max_shared_slices(builder.get_map()), 1.5 * 4096 / pair_count);
     };
     builder.admit(make_test_node("c8", NodeRole::kController, shard_count));
     expect_convergence(8);

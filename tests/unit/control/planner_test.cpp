@@ -54,7 +54,7 @@ TEST(PlannerTest, FirstPlacementIsEvenAfterTwoVersions) {
   EXPECT_EQ(builder.converge(), 2);
   expect_even_layout(builder.get_map(), 0.02);
   for (const auto& [shard, count] : count_slices(builder.get_map())) {
-    EXPECT_EQ(count.partners.size(), 4);
+    EXPECT_EQ(count.partners.size(), 2);
   }
 }
 
@@ -181,7 +181,7 @@ TEST(PlannerTest, LargeClusterKeepsFewPartners) {
   builder.converge();
   expect_even_layout(builder.get_map(), 0.15);
   for (const auto& [shard, count] : count_slices(builder.get_map())) {
-    EXPECT_EQ(count.partners.size(), 4);
+    EXPECT_EQ(count.partners.size(), 2);
   }
 }
 

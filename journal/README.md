@@ -18,6 +18,7 @@
 - [Completion records filled a small cache for good](cell-pages.md)
 - [Completion records without watermarks](completion-records.md)
 - [Hold and confirm](hold-and-confirm.md)
+- [Relaying shard times to hosts](relayed-shard-times.md)
 - [Refusals of unconfirmed writes multiply an overload](refusals-under-overload.md)
 - [Volumes that share a session](request-id-windows.md)
 - [The order of competing requests](request-order.md)
@@ -298,6 +299,7 @@
 - [The hosts' cost per operation](host-cost.md)
 - [CPU time of an idle cluster](idle-cpu.md)
 - [CPU per request, and batching on mirror links](request-cpu.md)
+- [The user-space work of a small request](request-logic.md)
 - [Where the time goes](where-the-time-goes.md)
 - [Deep queues and saturation against 0.1.0](saturation-regressions.md)
 - [Measuring scale, and the bottlenecks that remain](scale-measurements.md)

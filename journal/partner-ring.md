@@ -93,3 +93,27 @@ single move gained anything. A penalty on the heavy slices' operations alone rem
 
 With 256 controllers of 8 shards, a plan takes 38 to 101 ms against 34 to 94, at `-O1` on a loaded machine.
 The log left the busiest of them at 1.17 against 1.02, before the penalty.
+
+## Two or four, with several shards
+
+[Four partners](takeover-overload.md#partners) replaced two after measurements with one shard per controller. With two shards, a crash reaches four shards even with two partners each.
+`vireo` on a 32-vCPU VM, with 8 controllers of 2 shards and 12 host threads, in three alternating runs. The first had up to 1.1% steal time.
+
+| | 4 partners | 2 partners |
+|---|---|---|
+| 500,000 ops/s: p50, µs | 564, 192, 212 | 348, 149, 182 |
+| p99, ms | 58, 3.5, 1.6 | 34, 0.8, 1.0 |
+| UDP sends per operation, of which about two are the request and its reply | 2.80, 3.27, 3.21 | 2.68, 3.08, 3.01 |
+| Closed loop, 288 requests in flight, k ops/s | 481, 685, 644 | 597, 741, 676 |
+| Its UDP sends per operation | 2.70, 2.82, 2.79 | 2.50, 2.53, 2.53 |
+| Crash at 450,000 ops/s: longest stall, ms | 828, 465, 425 | 629, 382, 446 |
+| p99 in the last four of the following 8 s, median, ms | 1.45, 2.12, 1.19 | 27, 0.83, 0.51 |
+
+So the count is two unless most controllers have one shard. Each partner then takes 1.5 times its requests until the swaps, which did not lengthen the stall in these runs.
+The balance was compared only in the model, whose tests pass with both counts.
+
+Two other ways to fill datagrams did not help:
+
+- **At least 100 µs between a link's sends** cut the sends at 500,000 ops/s from 3.0 to 2.5, but raised p50 by 40 to 70 µs and gave the closed loop nothing: 527, 643 and 668 k ops/s.
+  A busy shard's batches grow by themselves.
+- **Partners with the same shard index** were rejected on paper. A link joins two shards, so their indexes save no message.

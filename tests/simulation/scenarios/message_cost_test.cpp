@@ -92,6 +92,20 @@ TEST(MessageCost, RelayedTimesAvoidNearlyAllChallenges) {
   EXPECT_GE(measure_message_cost(100us, "relay_shard_times").challenge_count, 0.15);
 }
 
+// Alone, a write takes two segments for its record, one for the acknowledgement, and one datagram
+// that acknowledges that segment. Its slice's progress may take two more. The limits are 5% above
+// the measured counts.
+TEST(MessageCost, ConcurrentRequestsShareTheDatagramsBetweenShards) {
+  const MessageCost sparse_cost = measure_message_cost(1ms);
+  const MessageCost dense_cost = measure_message_cost(4us);
+  for (const MessageCost& cost : {sparse_cost, dense_cost}) {
+    EXPECT_LE(cost.host_datagram_count, 2.01);
+  }
+  EXPECT_LE(sparse_cost.tcp_frame_count, 0.02);
+  EXPECT_LE(sparse_cost.shard_datagram_count, 5.3);
+  EXPECT_LE(dense_cost.shard_datagram_count, 2.8);
+}
+
 // The host gets ever newer times of the home, but they say nothing about the ended writer.
 TEST(MessageCost, RelayedTimesAreNoEvidenceForASilentWriter) {
   const auto script = [](Scenario& scenario) {

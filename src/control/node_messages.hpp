@@ -66,9 +66,9 @@ struct LatencyReport {
   uint64_t used_bytes = 0;
   uint64_t capacity_bytes = 0;
   uint64_t host_operation_count = 0;
-  uint64_t loss_count = 0;     // Of datagram requests to the sender, and of their replies.
-  WorkSummary received_bytes;  // Only of a controller, like read_bytes.
-  WorkSummary read_bytes;
+  uint64_t loss_count = 0;  // Of datagram requests to the sender, and of their replies.
+  WorkSummary received_bytes;
+  WorkSummary read_bytes;          // Only of a controller.
   WorkSummary paused_nanoseconds;  // In which the sender's control loop did not run.
   uint64_t datagram_request_count = 0;
   WorkSummary busy_nanoseconds;      // The CPU time of all shards, without idle polling.

@@ -15,7 +15,7 @@ namespace {
 
 constexpr size_t kMinLargeEvictionNodeCount = 5;
 constexpr int kMaxDeferralPeriod = 3;               // In failure timeouts.
-constexpr uint64_t kMinCongestionBytes = 16 << 10;  // Per tick.
+constexpr uint64_t kMinCongestionBytes = 16 << 10;  // Per notice.
 
 bool can_evict(const ClusterMap& map, const Eviction& eviction) {
   const Node* node = map.find_node(eviction.node);
@@ -87,10 +87,8 @@ void PeerMonitor::record_latencies(const LinkLatencies& latencies) {
 void PeerMonitor::detect_own_congestion() {
   uint64_t received_bytes = 0;
   for (const ShardMetrics& shard : context_.metrics) received_bytes += shard.received_bytes;
-  const uint64_t previous_bytes = std::exchange(received_bytes_, received_bytes);
-  if (received_bytes - previous_bytes < kMinCongestionBytes || detector_.get_neighbors().empty()) {
-    return;
-  }
+  const uint64_t new_bytes = received_bytes - std::exchange(received_bytes_, received_bytes);
+  if (new_bytes == 0 || detector_.get_neighbors().empty()) return;
   const ClusterMap& map = *context_.get_map();
   const Node* self = map.find_node(context_.get_admitted_id(map));
   if (self == nullptr) return;
@@ -101,7 +99,10 @@ void PeerMonitor::detect_own_congestion() {
   const auto is_late = [&](NodeId id) {
     return pause_detector_.get_silence(id) > context_.options.tick_interval / 2;
   };
-  if (!neighbors.empty() && std::ranges::all_of(neighbors, is_late)) {
+  const bool are_all_late = !neighbors.empty() && std::ranges::all_of(neighbors, is_late);
+  congestion_bytes_ = are_all_late ? congestion_bytes_ + new_bytes : 0;
+  if (congestion_bytes_ >= kMinCongestionBytes) {
+    congestion_bytes_ = 0;
     record_congestion_notice({self->id, self->incarnation, received_bytes});
   }
 }

@@ -53,7 +53,8 @@ class PeerMonitor {
   UnansweredTimes unanswered_times_;
   PauseDetector pause_detector_{context_.options, unanswered_times_};
   CongestionTracker congestion_;
-  uint64_t received_bytes_ = 0;  // By the shards, until the last tick.
+  uint64_t received_bytes_ = 0;    // By the shards, until the last tick.
+  uint64_t congestion_bytes_ = 0;  // Those since the last notice, while all neighbors were late.
   Timestamp next_heartbeat_time_{};
   // The current or last period in which many nodes were suspects.
   Timestamp first_deferral_time_{};

@@ -40,6 +40,7 @@ class PoolShard::Implementation final : public MessageHandler {
 
   bool handle_message(Channel& channel, const Message& message) override {
     if (channel.get_peer().kind != PeerKind::kNode) return false;
+    context_.metrics.received_bytes += message.body.size();
     if (message.type == MessageType::kPoolReply) return peers_.handle_reply(channel, message.body);
     if (message.body.size() < sizeof(uint64_t) || !is_open_) return false;
     const pool::RequestOrigin origin{channel.get_id(),

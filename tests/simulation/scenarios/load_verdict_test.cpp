@@ -96,7 +96,6 @@ TEST(LoadVerdict, LinkThatQueuesFourSecondsOfRequestsEvictsNoController) {
   expect_known_failure("no eviction", std::bind_front(script, 4s), options);
 }
 
-// Expected to fail: a pool node on a machine of its own sends no congestion notices.
 TEST(LoadVerdict, LinkThatQueuesOneSecondOfRequestsEvictsNoPoolNode) {
   constexpr uint64_t kWriteCount = 64;
   const auto script = [](Duration queue_time, Scenario& scenario) {
@@ -111,7 +110,7 @@ TEST(LoadVerdict, LinkThatQueuesOneSecondOfRequestsEvictsNoPoolNode) {
   };
   const ClusterOptions options = make_load_options(kWriteCount / 8);
   EXPECT_EQ(run_script(std::bind_front(script, 250ms), options, 1), "");
-  expect_known_failure("no eviction", std::bind_front(script, 1s), options);
+  EXPECT_EQ(run_script(std::bind_front(script, 1s), options, 1), "");
 }
 
 // The simulator charges no CPU time, so this counts the listings that a shard may get in one batch.

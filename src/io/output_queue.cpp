@@ -6,7 +6,7 @@
 namespace symblock {
 namespace {
 
-constexpr size_t kMaxFreeBytesPerSize = size_t{32} << 20;
+constexpr size_t kMaxFreeBytesPerSize = size_t{8} << 20;
 constexpr size_t kMaxChunkCount = 32;  // Per send.
 
 // Returns kChunkSizes.size() for a chunk that is too large to pool.

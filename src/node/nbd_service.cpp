@@ -18,7 +18,7 @@ Result<std::unique_ptr<NbdService>> NbdService::start(const ClusterConfig& confi
                                .credential = config.credential,
                                .client_hosts = config.nbd_hosts,
                                .trusts_loopback = config.trusts_loopback_nbd},
-               nbd, store);
+               nbd, store, kFrontEndReactorOptions);
 }
 
 Result<std::unique_ptr<NbdService>> NbdService::start(const ClientConfig& config,
@@ -28,15 +28,16 @@ Result<std::unique_ptr<NbdService>> NbdService::start(const ClientConfig& config
                                .owner_name = config.host_name,
                                .credential = config.credential,
                                .trusts_loopback = false},
-               nbd, store);
+               nbd, store, UringOptions());
 }
 
 Result<std::unique_ptr<NbdService>> NbdService::start(FrontEndOptions options, const NbdConfig& nbd,
-                                                      MapStore& store) {
+                                                      MapStore& store,
+                                                      const UringOptions& reactor_options) {
   options.check_loopback_client = [server = nbd.endpoint](const Endpoint& client) {
     return check_loopback_user(client, server);
   };
-  auto threads = start_thread_group("nbd", nbd.thread_count);
+  auto threads = start_thread_group("nbd", nbd.thread_count, reactor_options);
   if (!threads) return tl::unexpected(threads.error());
   std::unique_ptr<NbdService> service(
       new NbdService(std::move(*threads), store, std::move(options)));

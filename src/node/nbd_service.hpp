@@ -26,7 +26,8 @@ class NbdService {
 
  private:
   static Result<std::unique_ptr<NbdService>> start(FrontEndOptions options, const NbdConfig& nbd,
-                                                   MapStore& store);
+                                                   MapStore& store,
+                                                   const UringOptions& reactor_options);
   NbdService(ThreadGroup threads, MapStore& store, FrontEndOptions options);
   Result<void> listen(const Endpoint& endpoint);
 

@@ -92,9 +92,10 @@ Result<void> NodeRuntime::start_threads(NodeRole role) {
       .and_then([&](std::unique_ptr<ReactorThread> thread) {
         control_thread_ = std::move(thread);
         // Background destage alone would keep a pool shard polling (journal/destage.md).
-        return start_thread_group(
-            "shard", node_.shard_count,
-            role == NodeRole::kPool ? UringOptions{.max_poll_time = {}} : UringOptions{});
+        return start_thread_group("shard", node_.shard_count,
+                                  role == NodeRole::kPool
+                                      ? UringOptions{.max_poll_time = {}}
+                                      : UringOptions{.receive_buffer_count = 512});
       })
       .and_then([&](ThreadGroup threads) {
         shard_threads_ = std::move(threads);

@@ -10,7 +10,7 @@ Result<std::unique_ptr<NvmeService>> NvmeService::start(const ClusterConfig& con
                                                         const ControllerConfig& controller,
                                                         uint64_t incarnation, MapStore& store) {
   const NvmeConfig& nvme = *controller.nvme;
-  auto threads = start_thread_group("nvme", nvme.thread_count);
+  auto threads = start_thread_group("nvme", nvme.thread_count, kFrontEndReactorOptions);
   if (!threads) return tl::unexpected(threads.error());
   std::unique_ptr<NvmeService> service(new NvmeService(std::move(*threads)));
   // The NBD server closes the sessions under the controller's own name when it starts.

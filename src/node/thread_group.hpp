@@ -15,6 +15,9 @@ namespace symblock {
 using ThreadGroup = std::vector<std::unique_ptr<ReactorThread>>;
 
 // Names the threads NAME-0, NAME-1 and so on.
+// For the NBD and NVMe threads of a controller. Their buffers take 9 MiB each instead of 36.
+inline constexpr UringOptions kFrontEndReactorOptions{.receive_buffer_count = 256};
+
 inline Result<ThreadGroup> start_thread_group(std::string_view name, uint32_t thread_count,
                                               const UringOptions& options = {}) {
   ThreadGroup threads;

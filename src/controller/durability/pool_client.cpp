@@ -80,13 +80,27 @@ bool PoolClient::can_write(RoutingKey key) {
          (operation->pending_links.size() >= 2 || !is_rule_enabled("two_pool_replicas"));
 }
 
-bool PoolClient::has_overdue_operation(RoutingKey key, HostWork work) const {
+bool PoolClient::has_matching_link(RoutingKey key, const auto& is_matching) const {
+  const auto is_matching_replica = [&](const PoolReplica& replica) {
+    const auto link = links_.find(replica.shard);
+    return is_active(replica) && link != links_.end() && is_matching(*link->second);
+  };
   return std::ranges::any_of(messenger_.get_map()->get_base_slice(key).pool_replicas,
-                             [&](const PoolReplica& replica) {
-                               const auto link = links_.find(replica.shard);
-                               return is_active(replica) && link != links_.end() &&
-                                      link->second->overdue_counts[work] != 0;
-                             });
+                             is_matching_replica);
+}
+
+bool PoolClient::has_overdue_operation(RoutingKey key, HostWork work) const {
+  return has_matching_link(key,
+                           [work](const PoolLink& link) { return link.overdue_counts[work] != 0; });
+}
+
+bool PoolClient::is_output_full(RoutingKey key) const {
+  constexpr size_t kMaxUnsentSize = size_t{4} << 20;
+  return has_matching_link(key, [](const PoolLink& link) {
+    return link.find_channel() != nullptr &&
+           link.find_channel()->get_unsent_size() >= kMaxUnsentSize &&
+           is_rule_enabled("limit_pool_output");
+  });
 }
 
 void PoolClient::mark_overdue_operations() {

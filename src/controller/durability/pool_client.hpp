@@ -46,6 +46,9 @@ class PoolClient {
   [[nodiscard]] bool can_write_through(RoutingKey key) {
     return can_write(key) && (overdue_count_ == 0 || !has_overdue_operation(key, kUrgentWrite));
   }
+  // Whether the connection to a replica has so much unsent output that records should stay in the
+  // cache, instead of being copied to it.
+  [[nodiscard]] bool is_output_full(RoutingKey key) const;
   [[nodiscard]] bool has_overdue_read(RoutingKey key) const {
     return has_overdue_operation(key, kRead);
   }
@@ -133,6 +136,7 @@ class PoolClient {
   uint64_t add_operation(PoolOperation operation, RoutingKey key, Callback callback);
   // For an operation that belongs to no pool epoch.
   uint64_t add_shard_operation(PoolLink& link, Callback callback);
+  [[nodiscard]] bool has_matching_link(RoutingKey key, const auto& is_matching) const;
   [[nodiscard]] bool has_overdue_operation(RoutingKey key, HostWork work) const;
   void stop_waiting(const PoolOperation& operation, PoolLink& link);
   void handle_reply(PoolLink& link, const PoolReply& reply, ByteSpan body);

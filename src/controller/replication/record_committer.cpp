@@ -212,6 +212,8 @@ std::vector<LogRecord*> RecordCommitter::select_records(const VolumeQueue& queue
 
 void RecordCommitter::write_through(VolumeId volume_id, VolumeQueue& queue) {
   while (queue.sent_count < queue.records.size() && writer_.can_write_through()) {
+    // The next reply for this home, or the next tick, continues.
+    if (home_.shard.pool.is_output_full(home_.get_first_key())) return;
     if (!home_.shard.write_through_pacer.try_send(home_.get_home())) return;
     const std::vector<LogRecord*> records = select_records(queue, queue.sent_count);
     if (records.empty()) return;

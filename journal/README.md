@@ -106,6 +106,7 @@
 - [A host could fill a controller's memory with barriers](barrier-relay-memory.md)
 - [A blocked stderr stopped I/O](blocked-log.md)
 - [Bounded admission](bounded-admission.md)
+- [Overload that feeds itself](overload.md)
 - [Congestion collapse of hosts](congestion-collapse.md)
 - [A fenced host could get a controller evicted](control-port-flood.md)
 - [Maps of unfinished handshakes escaped a host's memory limit](handshake-memory.md)

@@ -72,12 +72,33 @@ Returning a logged write does not work, because each repetition would log anothe
 a stalled class now stops counting it. A confirmed intent keeps its payload uncounted, which adds at most the class's limit for each failure. An unconfirmed one is undone,
 because new ones can start beside an offline slice. The 16 writes then took at most 0.2 s.
 
+## Requests at a stalled pool node
+
+They counted until the node answered or was evicted, and stopped all other volumes. Releasing them alone would admit more copies into that node's
+connection without a bound. So a stalled class marks the older pool reads and urgent writes as *overdue*, and their replicas get no further one for a host
+until those end. Writes then no longer count. Reads get `kRetry` instead, because their replies would be unpaid output, which closes a connection.
+Background destage is never overdue: a full cache stalls the class too, and would then stop its own destage.
+
+## The heap
+
+A test had seen 316 MiB. These are single runs of 100 hosts with FUA writes, as the highest anonymous memory of a controller's whole process, in MiB.
+
+| | Before | Front ends with 256 receive buffers, and 4 MiB of output per pool connection | Also shards with 512 buffers, and 8 MiB of free chunks per size |
+|---|---|---|---|
+| Idle | 171 | 143 | 124 |
+| 1 MiB writes | 272 | 251 | |
+| 4 KiB to 32 MiB, reads too | 297 | 277 | 250 |
+| 1 MiB writes, with all pool nodes paused for 0.5 s | 300 | | 264 |
+| The mixed sizes with that pause | | | 267 |
+
+Nearly all of the gain is the idle memory. About 30 MiB of that belongs to other threads than the shard's. Deep queues, 1 MiB requests and `mixed`
+kept their rates within the noise of 15%.
+
 ## What remains
 
-- A request that was sent to a stalled pool node counts until that node answers or is evicted. Releasing it would admit more
-  copies into that node's connection without a bound, unless new requests for that node first wait outside the log.
 - Two slow hosts that each send a 32 MiB write hold the class of large writes for as long as that takes.
 - Requests that a shard has forwarded, and flushes, cannot be returned. A stalled home can hold 8 MiB, divided by the number of
   controllers, and one request in each forwarder.
 - Forwarded requests and parts have no turn while their class is full.
-- The classes are not sized for all being full at once beside an idle heap of 125 MiB. No load that was tried came near that.
+- The classes are not sized for all being full at once beside an idle heap of 125 MiB.
+- Pool shards that stall one after another can each take a class's worth of overdue writes.

@@ -61,3 +61,12 @@ group shows. The register check then finds a missing predecessor as a stale read
 trim, so a trim does not move that start. Two further checks merge all reads of a snapshot: they must agree, and show each write whole.
 
 The seeds from 4000000000 on repeat the four kinds of fault schedule with snapshots, so no earlier seed has changed.
+
+| Disabled rule | Failed seeds |
+|---|---|
+| Preserving at an overwrite | 10 of 30 |
+| Preserving at a trim | 3 of 30 |
+| The state in a slice copy | 2 of 30 |
+| Odd versions for earlier intents | 9 of 30 |
+| Even versions after a cut | 8 of 30 |
+| Either half of the gate | 0 of 40, even with a chain of dependent writes through half of the cuts. Only the scripts test it. |

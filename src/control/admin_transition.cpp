@@ -150,6 +150,40 @@ Result<void> execute_attachment_update(MapEditor& editor, const AdminRequest& re
   return update_attachments(editor, request.ids.front(), request.attachments);
 }
 
+Result<void> execute_volume_deletion(MapEditor& editor, const AdminRequest& request) {
+  return check_snapshots_deletable(editor.get_map(), request.names, request.includes_snapshots)
+      .and_then([&] {
+        return request.operation == AdminOperation::kDeleteVolumes
+                   ? delete_volumes(editor, request.names)
+                   : delete_sealed_volumes(editor, request.names, request.seal_version,
+                                           request.detaches_clients);
+      });
+}
+
+// Fails with ENOTSUP for any other operation.
+Result<void> execute_snapshot_operation(MapEditor& editor, const AdminRequest& request,
+                                        uint64_t& first_id) {
+  switch (request.operation) {
+    case AdminOperation::kCreateSnapshots:
+      return create_snapshots(editor, request.host_name, request.names, request.creation_time)
+          .map([&](SnapshotId id) {
+            first_id = id;
+            begin_cut(editor);
+          });
+    case AdminOperation::kFlushSnapshots:
+      return flush_snapshots(editor, request.host_name, request.names, request.ids);
+    case AdminOperation::kDeleteSnapshots:
+      return delete_snapshots(editor, request.names, request.ids, request.detaches_clients);
+    case AdminOperation::kHoldSnapshots:
+    case AdminOperation::kReleaseSnapshots:
+      return set_snapshots_held(editor, request.names, request.ids,
+                                request.operation == AdminOperation::kHoldSnapshots);
+    default:
+      return make_error(ENOTSUP, "admin operation {} is unknown",
+                        static_cast<int>(request.operation));
+  }
+}
+
 Result<void> execute_operation(MapEditor& editor, const AdminEnvelope& envelope,
                                uint64_t& first_id) {
   const AdminRequest& request = envelope.request;
@@ -183,20 +217,14 @@ Result<void> execute_operation(MapEditor& editor, const AdminEnvelope& envelope,
     case AdminOperation::kRenameVolume:
       return rename_volume(editor, request.name, request.new_name);
     case AdminOperation::kDeleteVolumes:
-      return check_snapshots_deletable(editor.get_map(), request.names, request.includes_snapshots)
-          .and_then([&] { return delete_volumes(editor, request.names); });
+    case AdminOperation::kDeleteSealedVolumes:
+      return execute_volume_deletion(editor, request);
     case AdminOperation::kSealVolumes:
       first_id = editor.get_map().version;
       return seal_volumes(editor, request.names, request.detaches_clients);
     case AdminOperation::kUnsealVolumes:
       unseal_volumes(editor, request.ids, request.seal_version);
       return {};
-    case AdminOperation::kDeleteSealedVolumes:
-      return check_snapshots_deletable(editor.get_map(), request.names, request.includes_snapshots)
-          .and_then([&] {
-            return delete_sealed_volumes(editor, request.names, request.seal_version,
-                                         request.detaches_clients);
-          });
     case AdminOperation::kSetVolumePolicy:
       return set_volume_policy(editor, request.names, request.policy);
     case AdminOperation::kAcceptLoss:
@@ -250,23 +278,8 @@ Result<void> execute_operation(MapEditor& editor, const AdminEnvelope& envelope,
     case AdminOperation::kPinVolume:
       first_id = editor.get_map().version;
       return {};
-    case AdminOperation::kCreateSnapshots:
-      return create_snapshots(editor, request.host_name, request.names, request.creation_time)
-          .map([&](SnapshotId id) {
-            first_id = id;
-            begin_cut(editor);
-          });
-    case AdminOperation::kFlushSnapshots:
-      return flush_snapshots(editor, request.host_name, request.names, request.ids);
-    case AdminOperation::kDeleteSnapshots:
-      return delete_snapshots(editor, request.names, request.ids, request.detaches_clients);
-    case AdminOperation::kHoldSnapshots:
-    case AdminOperation::kReleaseSnapshots:
-      return set_snapshots_held(editor, request.names, request.ids,
-                                request.operation == AdminOperation::kHoldSnapshots);
     default:
-      return make_error(ENOTSUP, "admin operation {} is unknown",
-                        static_cast<int>(request.operation));
+      return execute_snapshot_operation(editor, request, first_id);
   }
 }
 

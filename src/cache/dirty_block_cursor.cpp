@@ -12,7 +12,7 @@ std::vector<ListedBlock> DirtyBlockCursor::list_next_blocks(size_t max_count) {
     if (max_count-- == 0) return {};
   }
   std::vector<ListedBlock> blocks;
-  const auto list_blocks = [&](auto position, auto end) {
+  const auto list_blocks = [&](auto position, const auto& end) {
     for (; position != end && blocks.size() < max_count; ++position) {
       blocks.push_back(slice_.get_arena().describe_slot(*position));
     }

@@ -51,9 +51,10 @@ void MapMaintainer::handle_map(const ClusterMap* previous) {
   }
   if (!context_.is_planner()) {
     renewal_times_.clear();
-  } else if (has_takeover && !is_proposing_) {
+  } else if (has_takeover) {
     // The failed controller's partners are overloaded until swaps pass their load on.
-    propose_maintenance(Urgency::kImmediate);
+    has_unplanned_takeover_ = true;
+    if (!is_proposing_) propose_maintenance(Urgency::kImmediate);
   }
 }
 
@@ -79,6 +80,7 @@ void MapMaintainer::propose_maintenance(Urgency urgency) {
                             [this](const Result<void>& result) {
                               if (result) loads_.record_decisions(decisions_, planned_version_ + 1);
                               is_proposing_ = false;
+                              if (had_unplanned_takeover_) has_unplanned_takeover_ = false;
                               planning_time_ = context_.get_running_time();
                             });
 }
@@ -90,13 +92,15 @@ Result<void> MapMaintainer::maintain_map(MapEditor& editor) {
   const bool is_adopted = map.nodes == context_.get_map()->nodes;
   planned_version_ = map.version - 1;
   had_recent_admission_ = has_recent_admission() || !is_adopted;
+  had_unplanned_takeover_ = has_unplanned_takeover_;
   const uint64_t edit_count = editor.get_edit_count();
   planned_round_count_ = get_load_round_count();
   decisions_ = plan_placement(editor, context_.options,
                               {.has_recent_admission = had_recent_admission_,
                                .should_balance = true,
                                .load_model = loads_.find_model(),
-                               .previous_decisions = decisions_});
+                               .previous_decisions = decisions_,
+                               .is_after_takeover = had_unplanned_takeover_});
   if (context_.is_planner()) close_expired_sessions(editor);
   const bool is_map_old =
       context_.get_running_time() - map_time_ >= context_.options.max_map_age / 2;

@@ -34,9 +34,11 @@ class MapMaintainer {
   Timestamp map_time_{};
   Timestamp planning_time_{};
   bool is_proposing_ = false;
+  bool has_unplanned_takeover_ = false;  // Until a plan that has seen it is finished.
   // The inputs of the newest plan.
   MapVersion planned_version_ = 0;
   bool had_recent_admission_ = false;
+  bool had_unplanned_takeover_ = false;
   uint32_t planned_round_count_ = 0;
   std::vector<Decision> decisions_;               // Of the newest plan.
   std::map<SessionId, Timestamp> renewal_times_;  // Only on the planner.

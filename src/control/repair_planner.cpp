@@ -116,6 +116,14 @@ void assign_mirrors(SliceLayout& layout) {
   }
 }
 
+// The evicted controller's partners are overloaded, so their backlog would grow until their
+// reports.
+void complete_requested_swaps(MapEditor& editor) {
+  for (const RoutingKey key : editor.select_slices(is_swap_requested)) {
+    complete_swap(editor, key, editor.get_map().get_slice(key).epoch);
+  }
+}
+
 }  // namespace
 
 std::vector<Decision> plan_placement(MapEditor& editor, const ControlOptions& options,
@@ -135,8 +143,13 @@ std::vector<Decision> plan_placement(MapEditor& editor, const ControlOptions& op
   assign_mirrors(layout);
   if (conditions.should_balance) advance_moves(editor);
   if (!should_balance) return {};
-  return balance_slices(layout, conditions.has_recent_admission ? nullptr : conditions.load_model,
-                        options.planner.max_moves_per_shard, conditions.previous_decisions);
+  std::vector<Decision> decisions =
+      balance_slices(layout, conditions.has_recent_admission ? nullptr : conditions.load_model,
+                     options.planner.max_moves_per_shard, conditions.previous_decisions);
+  if (conditions.is_after_takeover && is_rule_enabled("control.swap_at_takeover")) {
+    complete_requested_swaps(editor);
+  }
+  return decisions;
 }
 
 }  // namespace symblock

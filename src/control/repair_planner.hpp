@@ -19,6 +19,8 @@ struct PlanningConditions {
   const LoadModel* load_model = nullptr;
   std::span<const Decision> previous_decisions;  // What the previous call returned.
   bool should_plan_pool = true;
+  // It is the first plan after a controller's eviction, whose swaps wait for no home's report.
+  bool is_after_takeover = false;
 };
 
 // Gives slices their missing homes, mirrors and pool replicas, and ends a planned stop once every

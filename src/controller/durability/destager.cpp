@@ -84,9 +84,9 @@ void Destager::check_deadline() {
     return;
   }
   age_pass_start_time_ = now;
-  age_listing_.reset(new AgeListing{
-      .cursor = {home_.cache, DirtyBlockCursor::Order::kOldestFirst},
-      .old_version = std::exchange(age_pass_version_, home_.cache.get_last_version())});
+  age_listing_ = std::make_unique<AgeListing>(
+      AgeListing{.cursor = {home_.cache, DirtyBlockCursor::Order::kOldestFirst},
+                 .old_version = std::exchange(age_pass_version_, home_.cache.get_last_version())});
   age_listing_->blocks.reserve(home_.cache.get_dirty_count());
   home_.shard.run_in_steps([this, home = HomePointer(&home_.get_home())] {
     return home->is_closed() || list_aged_blocks();

@@ -47,9 +47,10 @@ bool SliceCopier::start_copy() {
   Channel& channel = *get_link().get_channel();
   const SyncHeader header{home_.slice.first_key};
   channel.send(MessageType::kSyncBegin, header);
-  attempt_.reset(new Attempt{.cursor = {home_.cache, DirtyBlockCursor::Order::kNewestFirst},
-                             .last_version = home_.cache.get_last_version(),
-                             .uncompared_count = home_.cache.get_dirty_count()});
+  attempt_ = std::make_unique<Attempt>(
+      Attempt{.cursor = {home_.cache, DirtyBlockCursor::Order::kNewestFirst},
+              .last_version = home_.cache.get_last_version(),
+              .uncompared_count = home_.cache.get_dirty_count()});
   for (const LogRecord& record : home_.cache.get_log()) {
     attempt_->logged_versions.push_back(record.header.version);
   }

@@ -99,6 +99,38 @@ TEST(Partners, SuccessorOfAFailedPlannerSwapsWithinOneLoadRound) {
   run_scenario("", script, options);
 }
 
+// Returns the homes that move in the map version that follows an eviction.
+size_t count_swaps_after_takeover(std::string_view disabled_rule) {
+  const ClusterOptions options = make_ring_options();
+  std::optional<size_t> swap_count;
+  const auto script = [&](Scenario& scenario) {
+    // In the epoch of its "in sync", no slice needs a report for a swap.
+    scenario.propose([](MapEditor& editor) -> Result<void> {
+      for (const RoutingKey key : editor.select_slices(is_steady)) editor.edit_slice(key);
+      return {};
+    });
+    scenario.run_for(options.control.startup_timeout +
+                     5 * options.control.planner.balancer.round_interval);
+    const NodeId victim_id = scenario.get_map()->list_up_nodes(NodeRole::kController).back()->id;
+    scenario.set_map_observer([&, victim_id](const ClusterMap& previous, const ClusterMap& map) {
+      if (swap_count || previous.is_node_up(victim_id)) return;
+      swap_count = std::ranges::count_if(map.get_slices(), [&](const Slice& slice) {
+        return slice.home->shard != previous.get_slice(slice.first_key).home->shard;
+      });
+    });
+    scenario.destroy_node(scenario.get_node(ShardId{victim_id, 0}));
+    scenario.wait_until("a version follows the eviction", [&] { return swap_count.has_value(); });
+    scenario.finish_scenario();
+  };
+  EXPECT_EQ(run_script(script, options, 1, disabled_rule), "");
+  return swap_count.value_or(0);
+}
+
+TEST(Partners, VersionAfterAnEvictionSwapsWithoutTheHomesReports) {
+  EXPECT_GE(count_swaps_after_takeover({}), kSliceCount / kControllerCount / 2);
+  EXPECT_EQ(count_swaps_after_takeover("control.swap_at_takeover"), 0);
+}
+
 TEST(Partners, PartnerOfTheVictimCrashesDuringTheSwaps) {
   const auto script = [](Scenario& scenario) {
     start_swap_chain(scenario);

@@ -21,6 +21,9 @@ each the median of three seconds.
 The first column always followed an open loop that may have left a backlog, so its two long tails are not evidence. Placing the cluster's own threads gives most
 of the gain, so neither the library nor the load generator pins anything. With one shard per controller and 14 idle vCPUs, pinning changed nothing.
 
+The first version took the highest CPUs. The disk's interrupts go to the highest one, and caused most of that shard's batches above 0.7 ms, so it is now left out.
+The interrupt counts were not used instead, because processes that start at different times would disagree.
+
 ## Options
 
 | Option | Verdict |

@@ -39,10 +39,12 @@ std::vector<int> choose_shard_cpus(const ClusterConfig& config, const std::strin
   if (!config.pins_shards || choose_thread_count(1, UINT32_MAX) < 2 * shard_count) return {};
   const cpu_set_t mask = get_affinity();
   std::vector<int> cpus;
-  // The lowest CPUs usually serve the most interrupts.
   for (int cpu = CPU_SETSIZE - 1; cpu >= 0; --cpu) {
     if (CPU_ISSET(cpu, &mask)) cpus.push_back(cpu);
   }
+  // Linux gives the interrupts of a disk with one queue to the highest CPU, and most others to the
+  // lowest ones.
+  std::ranges::rotate(cpus, cpus.begin() + 1);
   std::ranges::stable_partition(cpus, is_first_thread_of_core);
   cpus.resize(shard_count);
   return cpus;

@@ -19,6 +19,7 @@ took 30 µs of user space per operation, so only the proportions carry over.
 | Ticks of an idle router visit no link | Host 267 to 0 | Yes |
 | Shard times inline, and prefetched with the attempt | Host 512 to 58, without the prefetches' own time | Yes |
 | The retransmission alarm stays set | Host 908 to 1,076: below 250 requests/s per host, it then fires for each | No |
+| Unsent replies are measured after the next batch, instead of at the tick | Shard 422 to 538: the connection is not in the CPU's cache either way | No |
 
 All kept changes together, on a 32-vCPU VM with 8 controllers of 2 shards. The first of three alternating runs had over 3% steal time.
 

@@ -128,6 +128,8 @@ enum class AdminOperation : uint8_t {
   kDeleteSnapshots = 98,  // detaches_clients.
   kHoldSnapshots = 99,
   kReleaseSnapshots = 100,
+
+  kSetPoolReplicas = 128,  // count. Returns at once; replicas are copied in the background.
 };
 
 struct AdminRequest {

@@ -39,6 +39,7 @@ AdminOperationTraits get_operation_traits(AdminOperation operation) {
     case kPauseBalancer:       return {"balancer pause", kAdministrator, kUnfenced, kUnchecked};
     case kResumeBalancer:      return {"balancer resume", kAdministrator, kUnfenced, kUnchecked};
     case kMoveSlice:           return {"slice move", kAdministrator, kUnfenced, kUnchecked};
+    case kSetPoolReplicas:     return {"pool set", kAdministrator, kUnfenced, kFetchedMap};
     case kCreateHost:          return {"host create", kAdministrator, kUnfenced, kUnchecked};
     case kRekeyHost:           return {"host rekey", kAdministrator, kAwaited, kFetchedMap};
     case kDeleteHost:          return {"host delete", kAdministrator, kAwaited, kFetchedMap};

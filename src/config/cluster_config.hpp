@@ -69,7 +69,7 @@ struct ControllerConfig : NodeConfig {
 };
 
 struct PoolConfig : NodeConfig {
-  uint64_t capacity = 0;  // For all shards together. Disk space is used as it is written.
+  uint64_t capacity = 0;                               // For all shards together.
   uint64_t index_cache_size = kDefaultIndexCacheSize;  // Per shard.
 
   friend bool operator==(const PoolConfig&, const PoolConfig&) = default;
@@ -103,6 +103,10 @@ struct ClusterConfig {
   bool pins_shards = true;  // See node/cpu_placement.hpp.
   // By default, a controller does so unless its address is a loopback one, as in a local cluster.
   std::optional<bool> preallocates_cache_images;
+  // The same for the files of a pool node, and for the reserve of an etcd member.
+  std::optional<bool> preallocates_pool_files;
+  std::optional<bool> preallocates_etcd_reserve;
+  uint32_t pool_replica_count = 2;  // Of a new cluster. Afterward the map has it.
 
   friend bool operator==(const ClusterConfig&, const ClusterConfig&) = default;
 };
@@ -113,7 +117,8 @@ struct SizeSettings {
   std::optional<uint64_t> cache_size;
   std::optional<uint32_t> pool_shard_count;
   std::optional<uint64_t> pool_capacity;
-  std::optional<uint32_t> slice_count;  // Of the cluster.
+  std::optional<uint32_t> slice_count;         // Of the cluster.
+  std::optional<uint32_t> pool_replica_count;  // Of the cluster.
 };
 
 // Checks ranges, and that names, ports and paths do not collide. Errors name the key and the value.

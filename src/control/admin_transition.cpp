@@ -13,6 +13,7 @@
 #include "map/move_transitions.hpp"
 #include "map/node_transitions.hpp"
 #include "map/nvme_transitions.hpp"
+#include "map/pool_placement.hpp"
 #include "map/shutdown_transitions.hpp"
 #include "map/snapshot_transitions.hpp"
 #include "map/volume_seals.hpp"
@@ -246,6 +247,8 @@ Result<void> execute_operation(MapEditor& editor, const AdminEnvelope& envelope,
       editor.edit_settings().is_balancer_paused =
           request.operation == AdminOperation::kPauseBalancer;
       return {};
+    case AdminOperation::kSetPoolReplicas:
+      return set_pool_replica_count(editor, request.count);
     case AdminOperation::kMoveSlice:
       if (request.ids.size() != 1) {
         return make_error(EINVAL, "a move needs 1 routing key, not {}", request.ids.size());

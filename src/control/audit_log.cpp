@@ -27,6 +27,8 @@ std::string format_arguments(const AdminRequest& request) {
   const AdminOperation operation = request.operation;
   if (operation == AdminOperation::kMoveSlice)
     text += fmt::format(" {:016x}", fmt::join(request.ids, " "));
+  if (operation == AdminOperation::kSetPoolReplicas)
+    text += fmt::format(" --replicas {}", request.count);
   if (request.size != 0) text += " --size " + format_exact_size(request.size);
   if (operation == AdminOperation::kCreateVolumes ||
       operation == AdminOperation::kSetVolumePolicy) {

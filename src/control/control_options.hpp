@@ -47,7 +47,8 @@ struct ControlOptions {
   // Of the first map version, which any node creates if the database is empty.
   uint64_t cluster_id = 0;
   uint32_t base_slice_count = 4096;
-  Credential credential;  // The nodes'.
+  uint32_t pool_replica_count = 2;  // Set at the first placement.
+  Credential credential;            // The nodes'.
   // If not empty, a mistake in the configuration for which a node is refused unless the map has it.
   std::string new_node_refusal;
   // The control endpoints of the cluster file's nodes, which a rolled-back map may lack.

@@ -130,6 +130,10 @@ std::vector<Decision> plan_placement(MapEditor& editor, const ControlOptions& op
                                      const PlanningConditions& conditions) {
   const ClusterMap& map = editor.get_map();
   if (is_waiting_for_first_nodes(map, options, conditions)) return {};
+  if (map.base_slices.front()->pool_epoch <= 1 &&
+      map.settings.pool_replica_count < options.pool_replica_count) {
+    editor.edit_settings().pool_replica_count = options.pool_replica_count;
+  }
   if (conditions.should_plan_pool) plan_pool_replicas(editor);
 
   SliceLayout layout(editor);

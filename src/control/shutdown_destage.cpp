@@ -110,7 +110,7 @@ void ShutdownDestage::update_requests() {
   // Such a stop can mark no slice clean, but markers let its data survive a power-off.
   const ClusterMap& map = *context_.get_map();
   const bool is_stop_degraded = map.settings.is_stopping &&
-                                count_up_domains(map, NodeRole::kPool) < kPoolReplicaCount &&
+                                count_up_domains(map, NodeRole::kPool) < kMinPoolReplicaCount &&
                                 std::ranges::any_of(map.get_slices(), &Slice::may_be_dirty) &&
                                 is_rule_enabled("control.stop_destages_to_one_replica");
   const bool is_requested = progress_time_ || !requester_incarnations_.empty() || is_stop_degraded;

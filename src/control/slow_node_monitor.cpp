@@ -8,7 +8,6 @@
 #include "base/test_hooks.hpp"
 #include "map/drain_transitions.hpp"
 #include "map/failure_domains.hpp"
-#include "map/pool_replicas.hpp"
 
 namespace symblock {
 namespace {
@@ -150,8 +149,10 @@ bool SlowNodeMonitor::has_space_to_drain(const Node& node) const {
     if (id == node.id || other.is_draining) continue;
     domain_capacities[other.failure_domain] += state.capacity_bytes;
   }
-  return used_bytes / kPoolReplicaCount <=
-         kMaxPoolUtilization * static_cast<double>(compute_replicated_capacity(domain_capacities));
+  const uint32_t replica_count = context_.get_map()->settings.pool_replica_count;
+  return used_bytes / replica_count <=
+         kMaxPoolUtilization *
+             static_cast<double>(compute_replicated_capacity(domain_capacities, replica_count));
 }
 
 void SlowNodeMonitor::propose_drain(const Node& node, std::string_view evidence) {

@@ -59,7 +59,8 @@ bool are_other_replicas_sufficient(const ClusterMap& map, NodeId node) {
         std::ranges::none_of(replicas, make_node_predicate(node))) {
       return true;
     }
-    return replicas.size() >= kPoolReplicaCount && base->destroyed_replica_count == 0 &&
+    return replicas.size() >= kMinPoolReplicaCount &&
+           base->destroyed_replica_count + 1 < count_write_holders(*base) &&
            std::ranges::all_of(replicas, [&](const PoolReplica& replica) {
              return replica.shard.node == node || map.is_node_up(replica.shard.node);
            });

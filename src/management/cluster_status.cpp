@@ -59,7 +59,7 @@ uint64_t ClusterStatus::compute_usable_bytes(const std::vector<std::string>& exc
     }
     domain_bytes[node->failure_domain] += entry.total.capacity_bytes;
   }
-  return compute_replicated_capacity(domain_bytes);
+  return compute_replicated_capacity(domain_bytes, map->settings.pool_replica_count);
 }
 
 uint64_t ClusterStatus::estimate_storable_bytes() const {
@@ -73,12 +73,12 @@ uint64_t ClusterStatus::estimate_storable_bytes() const {
   for (const Node* node : map->list_up_nodes(NodeRole::kPool)) shard_count += node->shard_count;
   const uint64_t usable_bytes = compute_usable_bytes();
   const uint64_t used_bytes =
-      sum_metric(NodeRole::kPool, &ShardSample::used_bytes) / kPoolReplicaCount;
+      sum_metric(NodeRole::kPool, &ShardSample::used_bytes) / map->settings.pool_replica_count;
   const uint64_t free_bytes = usable_bytes - std::min(usable_bytes, used_bytes);
   const uint64_t checkpoint_bytes =
       kCheckpointSlotCount *
       std::min(free_bytes / (kBlocksPerPage + kPageSlotCount + kCheckpointSlotCount),
-               kMaxDirtyPageBytes * shard_count / kPoolReplicaCount);
+               kMaxDirtyPageBytes * shard_count / map->settings.pool_replica_count);
   return usable_bytes - checkpoint_bytes -
          (free_bytes - checkpoint_bytes) / (kBlocksPerPage + kPageSlotCount) * kPageSlotCount;
 }

@@ -33,7 +33,7 @@ size_t count_remaining_copies(const ClusterMap& map, const std::vector<std::stri
   return count;
 }
 
-// Returns the size of two replicas of all acknowledged data. Hashing spreads the data evenly, so
+// Returns the size of all replicas of all acknowledged data. Hashing spreads the data evenly, so
 // the nodes that have reported stand for the others. Every dirty block counts as a new one.
 uint64_t estimate_stored_bytes(const ClusterStatus& status) {
   uint64_t replica_count = 0;
@@ -45,8 +45,9 @@ uint64_t estimate_stored_bytes(const ClusterStatus& status) {
   if (replica_count == 0)
     throw CommandError(EAGAIN, "no pool node with replicas has reported its used space");
   const uint64_t used_bytes = status.sum_metric(NodeRole::kPool, &ShardSample::used_bytes);
-  return kPoolReplicaCount * (used_bytes / replica_count * status.map->base_slices.size() +
-                              status.sum_metric(NodeRole::kController, &ShardSample::dirty_bytes));
+  return status.map->settings.pool_replica_count *
+         (used_bytes / replica_count * status.map->base_slices.size() +
+          status.sum_metric(NodeRole::kController, &ShardSample::dirty_bytes));
 }
 
 // A drain that fills the remaining pool nodes would make hosts' writes fail.
@@ -61,7 +62,8 @@ void check_pool_space(const ClusterStatus& status, const std::vector<std::string
           node->name);
     }
   }
-  const uint64_t remaining_capacity = kPoolReplicaCount * status.compute_usable_bytes(names);
+  const uint64_t remaining_capacity =
+      status.map->settings.pool_replica_count * status.compute_usable_bytes(names);
   const uint64_t used_bytes = estimate_stored_bytes(status);
   if (used_bytes > remaining_capacity / 100 * kMaxPoolPercentAfterDrain) {
     throw CommandError(

@@ -25,7 +25,7 @@ Json describe_status(const ClusterStatus& status, bool is_abbreviated) {
           {"usable_bytes", status.estimate_storable_bytes()},
           {"session_count", status.map->sessions->size()},
           {"snapshot_bytes", status.sum_metric(NodeRole::kPool, &ShardSample::pool_snapshot_bytes) /
-                                 kPoolReplicaCount},
+                                 status.map->settings.pool_replica_count},
           {"dirty_bytes", sum_controllers(&ShardSample::dirty_bytes)},
           {"single_copy_bytes", sum_controllers(&ShardSample::single_copy_bytes)},
           {"seconds_until_redundant", seconds ? Json(*seconds) : Json()},

@@ -49,6 +49,24 @@ struct SequenceNumber {
   friend auto operator<=>(const SequenceNumber&, const SequenceNumber&) = default;
 };
 
+struct ReplicaSize {
+  uint32_t base_index = 0;
+  uint64_t bytes = 0;
+
+  friend bool operator==(const ReplicaSize&, const ReplicaSize&) = default;
+};
+
+// A pool shard's last report about its replicas that have been in sync (map/pool_space.hpp).
+struct PoolUsage {
+  uint64_t capacity_bytes = 0;  // 0 if the shard has not reported.
+  uint64_t used_bytes = 0;
+  std::vector<ReplicaSize> large_replicas{};  // Ordered by base index.
+  uint64_t mean_replica_bytes = 0;            // Of the others.
+  bool has_blocked_copy = false;              // A rebuild or a catch-up finds no space.
+
+  friend bool operator==(const PoolUsage&, const PoolUsage&) = default;
+};
+
 struct Node {
   static constexpr size_t kRequiredFieldCount = 25;
 
@@ -86,6 +104,7 @@ struct Node {
   uint32_t max_cluster_version = 0;
   Endpoint nvme_endpoint{};  // As discovery lists it. The port is 0 if the node serves no NVMe.
   uint16_t nvme_first_controller_id = 0;  // Of its lease (map/nvme_transitions.hpp), or 0.
+  std::vector<PoolUsage> shard_usages{};  // By shard index. Empty until a pool shard reports.
 
   [[nodiscard]] Endpoint get_endpoint(uint32_t shard_index) const {
     const uint32_t port_offset = shard_index == kControlShardIndex ? 0 : shard_index + 1;
@@ -164,6 +183,8 @@ struct MergeSource {
 };
 
 struct PoolReplica {
+  static constexpr size_t kRequiredFieldCount = 8;
+
   ShardId shard;
   ReplicaState state = ReplicaState::kSyncing;
   // The map version that added the replica. A shard discards what it held of the range before.
@@ -175,11 +196,15 @@ struct PoolReplica {
   bool is_rolled_back = false;     // Retained, and counted as destroyed: its disk is an old copy.
   bool was_never_in_sync = false;  // Retained, and was an unfinished copy. See is_partial.
   std::optional<UnverifiedDisk> unverified{};  // Only if it is retained.
+  // Retained, and two others have since served in sync without it. It only shortens a catch-up.
+  bool is_outdated = false;
 
   friend bool operator==(const PoolReplica&, const PoolReplica&) = default;
 };
 
 struct BaseSlice {
+  static constexpr size_t kRequiredFieldCount = 11;
+
   MapVersion pool_epoch = 0;  // The map version at which pool_replicas last changed.
   std::vector<PoolReplica> pool_replicas;
   std::vector<Slice> slices;  // Ordered by key, and covering the base slice's range.
@@ -201,6 +226,9 @@ struct BaseSlice {
   bool loads_without_replacement = false;
   // The map version that ended the last pool epoch with two active replicas, or 0 if unknown.
   MapVersion writable_end_version = 0;
+  // From the eviction of one of three in-sync replicas, until one that is in sync reports that it
+  // runs. Meanwhile no write is acknowledged, so each of the three stays complete.
+  bool has_three_complete_replicas = false;
 };
 
 enum class WritePolicy : uint8_t { kWriteBack, kWriteThrough, kBatteryBacked };
@@ -401,6 +429,10 @@ struct Proposer {
 inline constexpr uint32_t kFirstClusterVersion = 4;
 inline constexpr uint32_t kMaxClusterVersion = 4;
 
+// A write needs the minimum, whatever the cluster's target is.
+inline constexpr uint32_t kMinPoolReplicaCount = 2;
+inline constexpr uint32_t kMaxPoolReplicaCount = 3;
+
 struct ClusterSettings {
   static constexpr size_t kRequiredFieldCount = 13;
 
@@ -426,6 +458,7 @@ struct ClusterSettings {
   // The snapshots with a close_version up to this one are SnapshotState::kDurable.
   MapVersion durable_version = 0;
   uint32_t next_namespace_id = 1;
+  uint32_t pool_replica_count = kMinPoolReplicaCount;  // The target of each base slice.
 };
 
 // Ordered, so that iteration is deterministic.

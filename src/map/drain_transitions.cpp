@@ -21,6 +21,11 @@ size_t count_domains(const ClusterMap& map, NodeRole role, Predicate predicate) 
   return domains.size();
 }
 
+Result<void> check_redundant_drain(const ClusterMap& map, const Node& node) {
+  return check_drain_targets(map, node,
+                             node.role == NodeRole::kPool ? map.settings.pool_replica_count : 2);
+}
+
 }  // namespace
 
 std::string_view get_drain_reason_name(DrainReason reason) {
@@ -43,21 +48,25 @@ size_t count_up_domains(const ClusterMap& map, NodeRole role) {
   return count_domains(map, role, [](const Node&) { return true; });
 }
 
-Result<void> check_drain_targets(const ClusterMap& map, const Node& node) {
-  const size_t domain_count = count_domains(map, node.role, [&](const Node& target) {
-    return target.id != node.id && !target.is_draining;
+size_t count_target_domains(const ClusterMap& map, NodeRole role, NodeId excluded_id) {
+  return count_domains(map, role, [=](const Node& target) {
+    return target.id != excluded_id && !target.is_draining;
   });
-  if (domain_count >= 2) return {};
+}
+
+Result<void> check_drain_targets(const ClusterMap& map, const Node& node, uint32_t copy_count) {
+  const size_t domain_count = count_target_domains(map, node.role, node.id);
+  if (domain_count >= copy_count) return {};
   return make_error(EBUSY,
                     "{} cannot be drained: the other {} that are up and not draining are in {} "
-                    "failure domains, and two copies need 2",
+                    "failure domains, and {} copies need {}",
                     node.name, node.role == NodeRole::kPool ? "pool nodes" : "controllers",
-                    domain_count);
+                    domain_count, copy_count == 2 ? "two" : "three", copy_count);
 }
 
 Result<void> drain_node(MapEditor& editor, std::string_view name) {
   if (const Node* node = editor.get_map().find_node(name)) {
-    if (auto result = check_drain_targets(editor.get_map(), *node); !result) return result;
+    if (auto result = check_redundant_drain(editor.get_map(), *node); !result) return result;
   }
   return set_node_draining(editor, name, true);
 }
@@ -83,7 +92,7 @@ Result<void> check_slow_drain(const ClusterMap& map, NodeId id) {
       drained_count >= std::max<size_t>(1, peers.size() / kNodesPerSlowDrain)) {
     return make_error(EBUSY, "node {} is not to be drained now", id);
   }
-  return check_drain_targets(map, node);
+  return check_redundant_drain(map, node);
 }
 
 Result<void> drain_slow_node(MapEditor& editor, NodeId id, bool is_backoff_reset) {

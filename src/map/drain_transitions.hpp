@@ -17,10 +17,14 @@ size_t count_node_copies(const ClusterMap& map, const Node& node);
 // Returns the number of failure domains that have a node of `role` that is up.
 size_t count_up_domains(const ClusterMap& map, NodeRole role);
 
-// Fails unless other nodes that are up and not draining can hold both copies of every slice.
-Result<void> check_drain_targets(const ClusterMap& map, const Node& node);
+// The same without the nodes that are draining, and without `excluded_id`.
+size_t count_target_domains(const ClusterMap& map, NodeRole role, NodeId excluded_id = 0);
 
-// An administrator's drain. Fails if check_drain_targets does.
+// Fails unless other nodes that are up and not draining can hold `copy_count` copies of every
+// slice.
+Result<void> check_drain_targets(const ClusterMap& map, const Node& node, uint32_t copy_count = 2);
+
+// An administrator's drain. Fails if check_drain_targets does for the cluster's number of copies.
 Result<void> drain_node(MapEditor& editor, std::string_view name);
 
 // `node` may be null.

@@ -115,16 +115,20 @@ std::optional<std::string> describe_etcd_majority(const std::vector<NodeLocation
   return std::nullopt;
 }
 
-uint64_t compute_replicated_capacity(
-    const std::map<std::string_view, uint64_t>& domain_capacities) {
-  uint64_t total_bytes = 0;
-  uint64_t max_domain_bytes = 0;
-  for (const auto& [domain, bytes] : domain_capacities) {
-    total_bytes += bytes;
-    max_domain_bytes = std::max(max_domain_bytes, bytes);
+uint64_t compute_replicated_capacity(const DomainCapacities& domain_capacities,
+                                     uint32_t replica_count) {
+  std::vector<uint64_t> capacities(replica_count);
+  std::ranges::partial_sort_copy(std::views::values(domain_capacities), capacities,
+                                 std::ranges::greater());
+  uint64_t remaining_bytes = 0;
+  for (const auto& [domain, bytes] : domain_capacities) remaining_bytes += bytes;
+  // The `index` largest domains have at most `index` replicas of each block.
+  uint64_t capacity = UINT64_MAX;
+  for (uint32_t index = 0; index < replica_count; ++index) {
+    capacity = std::min(capacity, remaining_bytes / (replica_count - index));
+    remaining_bytes -= capacities[index];
   }
-  // At least one replica of each block is outside the largest failure domain.
-  return std::min(total_bytes / 2, total_bytes - max_domain_bytes);
+  return capacity;
 }
 
 Result<std::string> choose_failure_domain(const ClusterMap& map, const Node& node) {

@@ -36,8 +36,11 @@ bool is_local_cluster(const std::vector<NodeLocation>& locations);
 std::optional<std::string> describe_etcd_majority(const std::vector<NodeLocation>& nodes,
                                                   const std::vector<NodeLocation>& etcd_members);
 
-// Returns how many bytes fit with two replicas, given the pool capacity of each failure domain.
-uint64_t compute_replicated_capacity(const std::map<std::string_view, uint64_t>& domain_capacities);
+using DomainCapacities = std::map<std::string_view, uint64_t>;
+
+// Returns how many bytes fit, given the pool capacity of each failure domain.
+uint64_t compute_replicated_capacity(const DomainCapacities& domain_capacities,
+                                     uint32_t replica_count);
 
 // Returns the failure domain in which `node` is admitted, or why it cannot be. A conflict that the
 // map already has refuses no node. A pool node whose move would resolve one stays in its domain for

@@ -82,7 +82,7 @@ Slice& MapEditor::merge_slices(RoutingKey key) {
 
 BaseSlice& MapEditor::edit_pool_placement(size_t base_index) {
   BaseSlice& base = edit_base_slice(base_index);
-  if (count_active_replicas(base) >= kPoolReplicaCount) base.writable_end_version = map_.version;
+  if (count_active_replicas(base) >= kMinPoolReplicaCount) base.writable_end_version = map_.version;
   base.pool_epoch = map_.version;
   return base;
 }

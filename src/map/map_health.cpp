@@ -58,7 +58,7 @@ HealthSummary summarize_health(const ClusterMap& map) {
       summary.dirty_count += slice.may_be_dirty;
       summary.syncing_count += slice.syncing.has_value();
       summary.unmirrored_count += has_serving_home(slice) && !slice.mirror;
-      summary.pool_degraded_count += replica_count == 1;
+      summary.pool_degraded_count += replica_count != 0 && !is_fully_redundant(map, *base);
       summary.without_home_count += !has_serving_home(slice);
       summary.pool_offline_count += replica_count == 0;
       summary.lost_count += is_range_lost(get_range_losses(*base, slice), ignored_by_all);

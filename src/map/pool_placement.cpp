@@ -33,12 +33,12 @@ const PoolReplica& get_node_replica(const BaseSlice& base, NodeId node) {
 }
 
 uint32_t count_destroyed_replicas_with(const BaseSlice& base, NodeId node) {
-  return base.destroyed_replica_count + (get_node_replica(base, node).is_rolled_back ? 0 : 1);
+  return base.destroyed_replica_count + (is_trusted(get_node_replica(base, node)) ? 1 : 0);
 }
 
-// Every acknowledged write is on two listed replicas, so one destroyed disk loses nothing.
+// Two replicas may serve alone, whatever the target is. A third one then has old data.
 bool is_data_lost_without(const BaseSlice& base, NodeId node) {
-  return count_destroyed_replicas_with(base, node) >= kPoolReplicaCount &&
+  return count_destroyed_replicas_with(base, node) >= count_write_holders(base) &&
          std::ranges::none_of(base.pool_replicas, [&](const PoolReplica& replica) {
            return replica.shard.node != node && is_complete(replica);
          });
@@ -61,7 +61,9 @@ void record_destroyed_replica(MapEditor& editor, size_t base_index, NodeId node)
 
 void drop_destroyed_replica(MapEditor& editor, size_t base_index, NodeId node) {
   record_destroyed_replica(editor, base_index, node);
-  std::erase_if(editor.edit_pool_placement(base_index).pool_replicas, make_node_predicate(node));
+  BaseSlice& base = editor.edit_pool_placement(base_index);
+  std::erase_if(base.pool_replicas, make_node_predicate(node));
+  release_retained_replicas(editor.get_map(), base);
 }
 
 std::optional<ReplicaState> get_next_state(const ClusterMap& map, const BaseSlice& base,
@@ -91,14 +93,14 @@ void check_sole_replica_digest(MapEditor& editor, size_t base_index, const PoolR
   if (is_merging && !replica.was_last_in_sync) declare_pool_loss(editor, base_index);
   // It now has exactly what a home may have loaded, and no third replica can add to that in a
   // merge.
-  if (!is_merging && base.pool_replicas.size() == kPoolReplicaCount &&
+  if (!is_merging && base.pool_replicas.size() == kMinPoolReplicaCount &&
       is_rule_enabled("pool.withdraw_sole_replica_mark")) {
     --base.destroyed_replica_count;
   }
 }
 
-// Only the target of a move shares a failure domain, with its source. Without the third replica,
-// both copies of a write would be in that domain.
+// Only the target of a move shares a failure domain, with its source. Once another replica fails,
+// the target is no substitute for it.
 void cancel_move_within_domain(const ClusterMap& map, BaseSlice& base) {
   const auto target = std::ranges::find_if(base.pool_replicas, [&](const PoolReplica& replica) {
     return replica.state == ReplicaState::kSyncing &&
@@ -131,11 +133,12 @@ void set_replica_state(const ClusterMap& map, BaseSlice& base, ShardId shard, Re
 }
 
 void drop_surplus_replicas(MapEditor& editor, BaseSlice& base) {
-  if (count_pool_replicas(base, ReplicaState::kInSync) < kPoolReplicaCount) return;
-  drop_unneeded_retained_replicas(base);
+  const ClusterMap& map = editor.get_map();
+  release_retained_replicas(map, base);
+  if (!is_fully_redundant(map, base)) return;
   std::erase_if(base.pool_replicas, std::not_fn(is_complete));
   // A ReplicaPlanner reads every base slice, so only the end of a move constructs one.
-  if (base.pool_replicas.size() <= kPoolReplicaCount) return;
+  if (base.pool_replicas.size() <= map.settings.pool_replica_count) return;
   const ShardId source = ReplicaPlanner(editor).choose_source(base);
   std::erase_if(base.pool_replicas, make_node_predicate(source.node));
 }
@@ -145,22 +148,23 @@ void evict_replica(MapEditor& editor, size_t index, NodeId node) {
   BaseSlice& base = editor.edit_pool_placement(index);
   const auto replica = std::ranges::find_if(base.pool_replicas, make_node_predicate(node));
   if (!is_active(*replica)) return;
-  if (count_pool_replicas(base, ReplicaState::kInSync) >= kPoolReplicaCount) {
-    base.may_use_sole_replica = false;
+  const size_t in_sync_count = count_pool_replicas(base, ReplicaState::kInSync);
+  if (in_sync_count >= kMinPoolReplicaCount) base.may_use_sole_replica = false;
+  if (in_sync_count >= kMaxPoolReplicaCount && is_rule_enabled("pool.keep_three_complete")) {
+    base.has_three_complete_replicas = true;
   }
   // A home may now load from the sole replica what its digest does not cover.
   if (!is_complete(*replica) && std::ranges::any_of(base.pool_replicas, is_complete)) {
     base.sole_replica_digest.reset();
   }
-  replica->was_last_in_sync =
-      is_complete(*replica) && count_pool_replicas(base, ReplicaState::kInSync) == 1;
+  replica->was_last_in_sync = is_complete(*replica) && in_sync_count == 1;
   retain_replica(*replica, version);
   if (replica->since_epoch == version ||
       (!replica->was_last_in_sync && !is_rule_enabled("pool.retain_replica"))) {
     base.pool_replicas.erase(replica);
   }
   cancel_move_within_domain(editor.get_map(), base);
-  drop_unneeded_retained_replicas(base);
+  release_retained_replicas(editor.get_map(), base);
 }
 
 // Calls `apply_report` for each of `reports` whose pool epoch is unchanged. Fails unless that
@@ -271,26 +275,27 @@ Transition make_distrust_transition(ShardId shard, uint32_t base_index, MapVersi
 }
 
 Transition make_unwritable_replica_transition(ShardId shard, const ReplicaReport& replica) {
-  return make_replica_transition({replica}, [shard](MapEditor& editor,
-                                                    const ReplicaReport& report) {
-    const ClusterMap& map = editor.get_map();
-    const BaseSlice& base = *map.base_slices[report.base_index];
-    const PoolReplica& own = *find_pool_replica(base, shard);
-    if (!is_drained_as_full(map.find_node(shard.node)) ||
-        !is_rule_enabled("pool.bypass_unwritable_replica")) {
-      return;
-    }
-    const auto can_merge = [&](const PoolReplica& other) {
-      return map.is_node_up(other.shard.node) && !other.is_rolled_back && !is_partial(other) &&
-             !is_drained_as_full(map.find_node(other.shard.node));
-    };
-    if (is_active(own) && count_pool_replicas(base, ReplicaState::kInSync) >= kPoolReplicaCount) {
-      evict_pool_replicas(editor, shard.node, {report.base_index});
-    } else if (own.was_last_in_sync && base.destroyed_replica_count == 0 &&
-               std::ranges::any_of(base.pool_replicas, can_merge)) {
-      edit_pool_replica(editor, report.base_index, shard).was_last_in_sync = false;
-    }
-  });
+  return make_replica_transition(
+      {replica}, [shard](MapEditor& editor, const ReplicaReport& report) {
+        const ClusterMap& map = editor.get_map();
+        const BaseSlice& base = *map.base_slices[report.base_index];
+        const PoolReplica& own = *find_pool_replica(base, shard);
+        if (!is_drained_as_full(map.find_node(shard.node)) ||
+            !is_rule_enabled("pool.bypass_unwritable_replica")) {
+          return;
+        }
+        const auto can_merge = [&](const PoolReplica& other) {
+          return map.is_node_up(other.shard.node) && is_trusted(other) && !is_partial(other) &&
+                 !is_drained_as_full(map.find_node(other.shard.node));
+        };
+        if (is_active(own) &&
+            count_pool_replicas(base, ReplicaState::kInSync) >= kMinPoolReplicaCount) {
+          evict_pool_replicas(editor, shard.node, {report.base_index});
+        } else if (own.was_last_in_sync && base.destroyed_replica_count == 0 &&
+                   std::ranges::any_of(base.pool_replicas, can_merge)) {
+          edit_pool_replica(editor, report.base_index, shard).was_last_in_sync = false;
+        }
+      });
 }
 
 Result<void> remove_pool_replicas(MapEditor& editor, NodeId node, bool accept_data_loss) {
@@ -336,7 +341,35 @@ void plan_pool_replicas(MapEditor& editor) {
   planner.start_moves();
 }
 
+Result<void> set_pool_replica_count(MapEditor& editor, uint32_t count) {
+  const ClusterMap& map = editor.get_map();
+  if (auto checked = check_pool_replica_count(count); !checked) return checked;
+  if (const size_t domain_count = count_target_domains(map, NodeRole::kPool);
+      count > map.settings.pool_replica_count && domain_count < count) {
+    return make_error(EBUSY,
+                      "{} replicas need {} failure domains, and the pool nodes that are up and "
+                      "not draining are in {}",
+                      count, count, domain_count);
+  }
+  editor.edit_settings().pool_replica_count = count;
+  ReplicaPlanner planner(editor);
+  for (size_t index = 0; index < map.base_slices.size(); ++index) {
+    planner.drop_excess_replicas(index);
+    planner.add_missing_replicas(index);
+  }
+  return {};
+}
+
+Result<void> check_pool_replica_count(uint32_t count) {
+  if (count >= kMinPoolReplicaCount && count <= kMaxPoolReplicaCount) return {};
+  return make_error(EINVAL, "the number of pool replicas is {}, and must be {} or {}", count,
+                    kMinPoolReplicaCount, kMaxPoolReplicaCount);
+}
+
 Result<void> check_pool_replicas(const ClusterMap& map) {
+  if (auto checked = check_pool_replica_count(map.settings.pool_replica_count); !checked) {
+    return checked;
+  }
   for (size_t index = 0; index < map.base_slices.size(); ++index) {
     BaseSlice checked;
     for (const PoolReplica& replica : map.base_slices[index]->pool_replicas) {
@@ -346,13 +379,13 @@ Result<void> check_pool_replicas(const ClusterMap& map) {
         violation = "is not a pool node";
       } else if (std::ranges::any_of(checked.pool_replicas, make_node_predicate(node->id))) {
         violation = "has two replicas";
-      } else if (replica.is_rolled_back && (is_active(replica) || is_complete(replica))) {
-        violation = "has a rolled-back replica that is in use";
+      } else if (!is_trusted(replica) && (is_active(replica) || is_complete(replica))) {
+        violation = "has a rolled-back or outdated replica that is in use";
       } else if (is_active(replica) && !node->is_up) {
         violation = "is down and has a replica that takes writes";
       } else if (is_active(replica) && is_domain_in_use(map, checked, *node) &&
                  (replica.state == ReplicaState::kInSync ||
-                  count_pool_replicas(checked, ReplicaState::kInSync) < kPoolReplicaCount)) {
+                  count_pool_replicas(checked, ReplicaState::kInSync) < kMinPoolReplicaCount)) {
         violation = "shares a failure domain with another replica";
       }
       if (violation != nullptr) {
@@ -428,15 +461,20 @@ bool needs_digest_before_merge(const BaseSlice& base) {
          std::ranges::none_of(base.pool_replicas, is_complete);
 }
 
-bool is_sole_replica_unconfirmed(const BaseSlice& base) {
-  return !base.may_use_sole_replica && count_active_replicas(base) == 1 &&
-         is_rule_enabled("pool.confirm_sole_replica");
+bool is_placement_unconfirmed(const BaseSlice& base) {
+  return (base.has_three_complete_replicas && is_rule_enabled("pool.confirm_two_replicas")) ||
+         (!base.may_use_sole_replica && count_active_replicas(base) == 1 &&
+          is_rule_enabled("pool.confirm_sole_replica"));
 }
 
 Transition make_confirmation_transition(std::vector<ReplicaReport> replicas) {
   return make_replica_transition(
       std::move(replicas), [](MapEditor& editor, const ReplicaReport& report) {
-        editor.edit_pool_placement(report.base_index).may_use_sole_replica = true;
+        BaseSlice& base = editor.edit_pool_placement(report.base_index);
+        if (!base.has_three_complete_replicas || count_active_replicas(base) == 1) {
+          base.may_use_sole_replica = true;
+        }
+        allow_two_replicas(editor.get_map(), base);
       });
 }
 
@@ -475,7 +513,7 @@ Transition make_caught_up_transition(ShardId shard, std::vector<ReplicaReport> r
     }
     check_sole_replica_digest(editor, report.base_index, *find_pool_replica(base, shard),
                               report.digest);
-    if (count_pool_replicas(base, ReplicaState::kInSync) == 0) record_merge_sources(base);
+    if (count_pool_replicas(base, ReplicaState::kInSync) == 0) record_merge_sources(map, base);
     set_replica_state(map, base, shard, *state);
     drop_surplus_replicas(editor, base);
   };

@@ -45,6 +45,10 @@ Result<void> remove_pool_replicas(MapEditor& editor, NodeId node, bool accept_da
 // overloaded shards. Edits nothing if there is nothing to do.
 void plan_pool_replicas(MapEditor& editor);
 
+// Changes the target. Names the missing replicas, or drops those above it.
+Result<void> set_pool_replica_count(MapEditor& editor, uint32_t count);
+Result<void> check_pool_replica_count(uint32_t count);
+
 // Fails if the replicas of a base slice violate an invariant.
 Result<void> check_pool_replicas(const ClusterMap& map);
 
@@ -80,13 +84,14 @@ Transition make_changed_digest_transition(const ReplicaReport& sole_replica);
 // digest first, because the replacement's writes would change it.
 bool needs_digest_before_merge(const BaseSlice& base);
 
-// Whether homes must wait for BaseSlice::may_use_sole_replica. The only active replica may be on a
-// machine that is off, and the others can replace it only if it has not served alone.
-bool is_sole_replica_unconfirmed(const BaseSlice& base);
-// Sets BaseSlice::may_use_sole_replica for each of `replicas` whose pool epoch is unchanged.
+// Whether homes must wait for BaseSlice::may_use_sole_replica, or for the end of
+// has_three_complete_replicas. The remaining replicas may be on machines that are off, and the
+// evicted ones can replace them only if they have not served.
+bool is_placement_unconfirmed(const BaseSlice& base);
+// Ends that wait for each of `replicas` whose pool epoch is unchanged.
 Transition make_confirmation_transition(std::vector<ReplicaReport> replicas);
 
-// Drops the syncing replica of a base slice that has two in sync at the pool epoch of `target`.
+// Drops the syncing replica of a base slice that is fully redundant at the pool epoch of `target`.
 Transition make_move_cancellation_transition(const ReplicaReport& target);
 
 // An intent or a lock of the slice of `key` at `epoch`, written at `write_map_version`, is

@@ -1,7 +1,6 @@
 #include "map/pool_replicas.hpp"
 
 #include <algorithm>
-#include <functional>
 #include <set>
 #include <string_view>
 #include <tuple>
@@ -21,7 +20,7 @@ const PoolReplica* find_merging_replica(const ClusterMap& map, const BaseSlice& 
     return nullptr;
   }
   return &*std::ranges::min_element(base.pool_replicas, {}, [&](const PoolReplica& replica) {
-    return std::tuple{replica.is_rolled_back,
+    return std::tuple{!is_trusted(replica),
                       !map.is_node_up(replica.shard.node),
                       !replica.was_last_in_sync,
                       is_partial(replica),
@@ -30,28 +29,46 @@ const PoolReplica* find_merging_replica(const ClusterMap& map, const BaseSlice& 
   });
 }
 
-bool can_merge_without_down_nodes(const ClusterMap& map, const BaseSlice& base) {
-  if (!is_rule_enabled("pool.merge_without_down_nodes")) return false;
-  // Only the other replicas could show that such a disk lacks its last writes.
-  const auto may_be_rolled_back = [&](const PoolReplica& replica) {
-    return replica.unverified && map.is_node_up(replica.shard.node) &&
-           is_rule_enabled("pool.unverified_replica_awaits_others");
-  };
-  if (std::ranges::any_of(base.pool_replicas, may_be_rolled_back)) return false;
-  std::set<std::string_view> down_domains;
+size_t count_down_domains(const ClusterMap& map, const BaseSlice& base) {
+  std::set<std::string_view> domains;
   for (const PoolReplica& replica : base.pool_replicas) {
     const Node& node = *map.find_node(replica.shard.node);
-    if (node.is_up && is_complete(replica)) return true;
-    if (!node.is_up) down_domains.insert(node.failure_domain);
+    if (!node.is_up && is_trusted(replica)) domains.insert(node.failure_domain);
   }
+  return domains.size();
+}
+
+bool can_merge_without_down_nodes(const ClusterMap& map, const BaseSlice& base) {
+  if (!is_rule_enabled("pool.merge_without_down_nodes")) return false;
+  const auto is_up = [&](const PoolReplica& replica) { return map.is_node_up(replica.shard.node); };
+  // Only the other replicas could show that such a disk lacks its last writes.
+  const bool may_be_rolled_back =
+      std::ranges::any_of(base.pool_replicas,
+                          [&](const PoolReplica& replica) {
+                            return replica.unverified && is_trusted(replica) && is_up(replica);
+                          }) &&
+      is_rule_enabled("pool.unverified_replica_awaits_others");
+  const size_t down_count = count_down_domains(map, base);
+  // One of the three is up and intact, even if one unverified disk is an old copy.
+  if (base.has_three_complete_replicas && is_rule_enabled("pool.merge_two_of_three") &&
+      down_count + base.destroyed_replica_count + (may_be_rolled_back ? 1 : 0) <
+          kMaxPoolReplicaCount) {
+    return true;
+  }
+  if (may_be_rolled_back) return false;
+  if (std::ranges::any_of(base.pool_replicas | std::views::filter(is_up), is_complete)) return true;
   // Each write and each confirmation of a read has then reached two failure domains.
-  return down_domains.size() <= 1 && base.destroyed_replica_count == 0 &&
+  return down_count <= 1 && base.destroyed_replica_count == 0 &&
          (!base.may_use_sole_replica || !is_rule_enabled("pool.await_sole_replica"));
 }
 
 bool are_trusted_replicas_sufficient(const BaseSlice& base) {
-  return base.destroyed_replica_count < kPoolReplicaCount ||
+  return base.destroyed_replica_count < count_write_holders(base) ||
          std::ranges::any_of(base.pool_replicas, is_complete);
+}
+
+bool is_fully_redundant(const ClusterMap& map, const BaseSlice& base) {
+  return count_pool_replicas(base, ReplicaState::kInSync) >= map.settings.pool_replica_count;
 }
 
 size_t count_pool_replicas(const BaseSlice& base, ReplicaState state) {
@@ -78,7 +95,7 @@ bool can_rejoin(const ClusterMap& map, const BaseSlice& base, const PoolReplica&
   // Hosts' writes would wait for a full file system again.
   const bool is_last_resort = is_partial(replica) || (is_drained_as_full(&node) &&
                                                       is_rule_enabled("pool.await_no_full_node"));
-  if (!node.is_up || (is_last_resort && count_active_replicas(base) >= kPoolReplicaCount)) {
+  if (!node.is_up || (is_last_resort && count_active_replicas(base) >= kMinPoolReplicaCount)) {
     return false;
   }
   return std::ranges::none_of(base.pool_replicas, [&](const PoolReplica& other) {
@@ -99,10 +116,25 @@ void retain_replica(PoolReplica& replica, MapVersion version) {
   replica.retained_epoch = version;
 }
 
-void drop_unneeded_retained_replicas(BaseSlice& base) {
-  if (count_pool_replicas(base, ReplicaState::kInSync) < kPoolReplicaCount) return;
-  std::erase_if(base.pool_replicas, std::not_fn(is_active));
+void release_retained_replicas(const ClusterMap& map, BaseSlice& base) {
+  const bool is_redundant = is_fully_redundant(map, base);
+  if (is_redundant) base.has_three_complete_replicas = false;
+  if (count_pool_replicas(base, ReplicaState::kInSync) < kMinPoolReplicaCount ||
+      base.has_three_complete_replicas) {
+    return;
+  }
+  std::erase_if(base.pool_replicas, [=](const PoolReplica& replica) {
+    return !is_active(replica) && (is_redundant || is_partial(replica));
+  });
+  for (PoolReplica& replica : base.pool_replicas) {
+    replica.is_outdated = !is_active(replica) && is_rule_enabled("pool.mark_outdated_replica");
+  }
   base.destroyed_replica_count = 0;
+}
+
+void allow_two_replicas(const ClusterMap& map, BaseSlice& base) {
+  base.has_three_complete_replicas = false;
+  release_retained_replicas(map, base);
 }
 
 }  // namespace symblock

@@ -7,8 +7,6 @@
 
 namespace symblock {
 
-inline constexpr size_t kPoolReplicaCount = 2;
-
 // Whether the replica takes writes.
 constexpr bool is_active(const PoolReplica& replica) {
   return replica.state != ReplicaState::kRetained;
@@ -25,6 +23,16 @@ constexpr bool is_partial(const PoolReplica& replica) {
                                                  : replica.was_never_in_sync;
 }
 
+// Whether the replica counts as a holder of acknowledged writes, and is a source for merges.
+constexpr bool is_trusted(const PoolReplica& replica) {
+  return !replica.is_rolled_back && !replica.is_outdated;
+}
+
+// The number of trusted or destroyed replicas that have each acknowledged write.
+inline uint32_t count_write_holders(const BaseSlice& base) {
+  return base.has_three_complete_replicas ? kMaxPoolReplicaCount : kMinPoolReplicaCount;
+}
+
 inline auto make_node_predicate(NodeId node) {
   return [node](const PoolReplica& replica) { return replica.shard.node == node; };
 }
@@ -36,15 +44,19 @@ const PoolReplica* find_merging_replica(const ClusterMap& map, const BaseSlice& 
 // Whether the replicas on nodes that are up together have every acknowledged write, and include a
 // witness of every former home.
 bool can_merge_without_down_nodes(const ClusterMap& map, const BaseSlice& base);
-// Whether the replicas that are not rolled back together have every acknowledged write.
+// Returns the number of failure domains in which a trusted replica's node is down.
+size_t count_down_domains(const ClusterMap& map, const BaseSlice& base);
+// Whether the trusted replicas together have every acknowledged write.
 bool are_trusted_replicas_sufficient(const BaseSlice& base);
 
-// A base slice is readable with one in-sync replica, and fully redundant with two.
+// A base slice is readable with one in-sync replica.
 size_t count_pool_replicas(const BaseSlice& base, ReplicaState state);
 size_t count_active_replicas(const BaseSlice& base);
+// Whether it has the cluster's target of in-sync replicas.
+bool is_fully_redundant(const ClusterMap& map, const BaseSlice& base);
 // Whether no map from `version` on has given `base` two active replicas.
 inline bool is_unwritable_since(const BaseSlice& base, uint64_t version) {
-  return count_active_replicas(base) < kPoolReplicaCount &&
+  return count_active_replicas(base) < kMinPoolReplicaCount &&
          version >= (base.writable_end_version != 0 ? base.writable_end_version : base.pool_epoch);
 }
 
@@ -63,7 +75,10 @@ bool is_returning(const ClusterMap& map, const BaseSlice& base, const PoolReplic
 
 // Makes the active `replica` retained as of map version `version`.
 void retain_replica(PoolReplica& replica, MapVersion version);
-// Does nothing unless the base slice is fully redundant.
-void drop_unneeded_retained_replicas(BaseSlice& base);
+// Once two in-sync replicas may serve, no retained one is needed for any write. Drops those, or
+// keeps them as outdated if their catch-up can restore the third replica.
+void release_retained_replicas(const ClusterMap& map, BaseSlice& base);
+// Ends BaseSlice::has_three_complete_replicas.
+void allow_two_replicas(const ClusterMap& map, BaseSlice& base);
 
 }  // namespace symblock

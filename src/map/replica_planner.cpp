@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 #include <tuple>
 
 #include "base/hash.hpp"
@@ -31,9 +32,9 @@ double compute_weight(const Node& node) {
   return root * root;
 }
 
-bool is_moving(const BaseSlice& base) {
-  return base.pool_replicas.size() > kPoolReplicaCount &&
-         count_pool_replicas(base, ReplicaState::kInSync) == kPoolReplicaCount;
+bool is_moving(const ClusterMap& map, const BaseSlice& base) {
+  return base.pool_replicas.size() > map.settings.pool_replica_count &&
+         is_fully_redundant(map, base);
 }
 
 bool has_returning_replica(const ClusterMap& map, const BaseSlice& base) {
@@ -67,7 +68,8 @@ double estimate_balanced_replica_count(const ClusterMap& map, const Node& node) 
     }
   }
   const uint64_t replica_set_bytes =
-      std::max(compute_replicated_capacity(domain_bytes), domain_bytes[node.failure_domain]);
+      std::max(compute_replicated_capacity(domain_bytes, map.settings.pool_replica_count),
+               domain_bytes[node.failure_domain]);
   const double mean_count = static_cast<double>(map.base_slices.size() * get_shard_bytes(node)) /
                             static_cast<double>(replica_set_bytes);
   return (mean_count + 1) * kMoveThreshold * kMoveThreshold + 1;
@@ -94,25 +96,38 @@ void ReplicaPlanner::add_missing_replicas(size_t base_index, bool may_use_draini
   const bool is_empty = get_base(base_index).pool_replicas.empty();
   if (!is_empty && count_pool_replicas(get_base(base_index), ReplicaState::kInSync) == 0) return;
   if (is_replacement_deferred(map_, get_base(base_index))) return;
-  while (count_active_replicas(get_base(base_index)) < kPoolReplicaCount) {
+  for (size_t count = count_active_replicas(get_base(base_index));
+       count < map_.settings.pool_replica_count; ++count) {
     const auto shard = choose_shard(base_index);
     if (!shard) return;
     if (get_load(*shard).node->is_draining &&
-        (!may_use_draining_node || has_returning_replica(map_, get_base(base_index)))) {
+        (!may_use_draining_node || count >= kMinPoolReplicaCount ||
+         has_returning_replica(map_, get_base(base_index)))) {
       return;
     }
     add_replica(base_index, *shard, is_empty ? ReplicaState::kInSync : ReplicaState::kSyncing);
   }
 }
 
+void ReplicaPlanner::drop_excess_replicas(size_t base_index) {
+  if (!is_moving(map_, get_base(base_index))) return;
+  BaseSlice& base = editor_.edit_pool_placement(base_index);
+  release_retained_replicas(map_, base);
+  std::erase_if(base.pool_replicas, std::not_fn(is_complete));
+  if (base.pool_replicas.size() == map_.settings.pool_replica_count) return;
+  const ShardId source = choose_source(base);
+  --get_load(source).count;
+  std::erase_if(base.pool_replicas, make_node_predicate(source.node));
+}
+
 void ReplicaPlanner::start_moves() {
   for (const auto& base : map_.base_slices) {
-    if (is_moving(*base)) --get_load(choose_source(*base)).count;
+    if (is_moving(map_, *base)) --get_load(choose_source(*base)).count;
   }
   size_t move_count = 0;
   for (size_t index = 0; index < map_.base_slices.size(); ++index) {
     reassign_copy(index);
-    move_count += is_moving(get_base(index));
+    move_count += is_moving(map_, get_base(index));
   }
   const size_t move_limit = std::max(kMinMoveLimit, map_.base_slices.size() / kBaseSlicesPerMove);
   if (move_count > move_limit / 2) return;
@@ -182,7 +197,7 @@ void ReplicaPlanner::reassign_copy(size_t base_index) {
   const PoolReplica copy =
       *std::ranges::find(base.pool_replicas, ReplicaState::kSyncing, &PoolReplica::state);
   ShardLoad& load = get_load(copy.shard);
-  ShardLoad* source = is_moving(base) ? &get_load(choose_source(base)) : nullptr;
+  ShardLoad* source = is_moving(map_, base) ? &get_load(choose_source(base)) : nullptr;
   // The source was resumed, or has become emptier than the target.
   const bool is_obsolete = source != nullptr && !source->node->is_draining &&
                            (load.node->is_draining ||
@@ -204,10 +219,7 @@ void ReplicaPlanner::reassign_copy(size_t base_index) {
 
 bool ReplicaPlanner::start_move(size_t base_index) {
   const BaseSlice& base = get_base(base_index);
-  if (base.pool_replicas.size() != kPoolReplicaCount ||
-      count_pool_replicas(base, ReplicaState::kInSync) != kPoolReplicaCount) {
-    return false;
-  }
+  if (!is_fully_redundant(map_, base) || is_moving(map_, base)) return false;
   ShardLoad& source = get_load(choose_source(base));
   const auto target = choose_better_shard(base_index, source);
   if (!target) return false;
@@ -224,7 +236,7 @@ void ReplicaPlanner::add_replica(size_t base_index, ShardId shard, ReplicaState 
       !is_rule_enabled("pool.keep_digest_beside_replacement")) {
     base.sole_replica_digest.reset();
   }
-  drop_unneeded_retained_replicas(base);
+  release_retained_replicas(map_, base);
   ++get_load(shard).count;
 }
 

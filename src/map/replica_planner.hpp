@@ -20,7 +20,9 @@ class ReplicaPlanner {
 
   // A base slice without replicas has no data to copy, so its new replicas are in sync at once.
   void add_missing_replicas(size_t base_index, bool may_use_draining_node = false);
-  // A move adds a third replica. make_caught_up_transition completes it. First reassigns the
+  // Leaves a fully redundant base slice with the target's number of replicas.
+  void drop_excess_replicas(size_t base_index);
+  // A move adds a further replica. make_caught_up_transition completes it. First reassigns the
   // unfinished copies of shards that are draining or overloaded.
   void start_moves();
   // Returns the shard of the in-sync replica that a move should drop.

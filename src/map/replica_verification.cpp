@@ -81,7 +81,7 @@ void mark_unverified_replicas(MapEditor& editor, const Node& predecessor, const 
   for (size_t index = 0; index < bases.size(); ++index) {
     const auto& replicas = bases[index]->pool_replicas;
     const auto replica = std::ranges::find_if(replicas, make_node_predicate(node.id));
-    if (replica == replicas.end() || replica->unverified || replica->is_rolled_back ||
+    if (replica == replicas.end() || replica->unverified || !is_trusted(*replica) ||
         replica->retained_epoch <= predecessor.start_version) {
       continue;
     }
@@ -94,13 +94,20 @@ void mark_unverified_replicas(MapEditor& editor, const Node& predecessor, const 
   }
 }
 
-void record_merge_sources(BaseSlice& base) {
+void record_merge_sources(const ClusterMap& map, BaseSlice& base) {
+  const bool has_three = base.has_three_complete_replicas;
   base.merge_sources.clear();
   base.merge_destroyed_count = base.destroyed_replica_count;
+  // The merge has skipped the nodes that are down, and the third holder makes up for one of them.
+  if (has_three) {
+    base.merge_destroyed_count += count_down_domains(map, base);
+    base.merge_destroyed_count -= std::min(base.merge_destroyed_count, 1U);
+  }
   for (const PoolReplica& replica : base.pool_replicas) {
+    if (!is_trusted(replica) || (has_three && !map.is_node_up(replica.shard.node))) continue;
     if (replica.unverified) {
       base.merge_sources.push_back({replica.shard, replica.unverified->found});
-    } else if (is_complete(replica)) {
+    } else if (has_three ? !is_partial(replica) : is_complete(replica)) {
       base.merge_sources.clear();
       return;
     }
@@ -130,7 +137,7 @@ Transition make_rollback_transition(ShardId shard, SequenceNumber number) {
       if (std::ranges::none_of(map.base_slices[index]->merge_sources, is_older_source)) continue;
       BaseSlice& base = editor.edit_pool_placement(index);
       std::erase_if(base.merge_sources, is_older_source);
-      if (++base.merge_destroyed_count >= kPoolReplicaCount) declare_pool_loss(editor, index);
+      if (++base.merge_destroyed_count >= kMinPoolReplicaCount) declare_pool_loss(editor, index);
     }
     return {};
   };

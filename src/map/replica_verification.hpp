@@ -15,7 +15,7 @@ void mark_unverified_replicas(MapEditor& editor, const Node& predecessor, const 
                               MapVersion recorded_version);
 
 // Call it when a merge makes a replica of `base` in sync.
-void record_merge_sources(BaseSlice& base);
+void record_merge_sources(const ClusterMap& map, BaseSlice& base);
 
 // Whether a reply of `shard` with `number` proves a rollback that `map` does not account for.
 bool is_rollback_proven(const ClusterMap& map, ShardId shard, SequenceNumber number);

@@ -45,7 +45,7 @@ bool may_have_serving_pair(const Slice& slice) {
 // Some blocks may be on only one disk, so its destruction must be declared as a loss.
 void record_single_replica(MapEditor& editor, size_t base_index) {
   const BaseSlice& current = *editor.get_map().base_slices[base_index];
-  if (count_pool_replicas(current, ReplicaState::kInSync) >= kPoolReplicaCount ||
+  if (count_pool_replicas(current, ReplicaState::kInSync) >= kMinPoolReplicaCount ||
       !is_rule_enabled("map.record_single_replica")) {
     return;
   }
@@ -58,11 +58,17 @@ void resolve_slice(MapEditor& editor, const MarkerReport& report) {
   Slice& slice = editor.edit_slice(report.first_key);
   slice.may_be_dirty = slice.has_pre_loss_copies = false;
   slice.retained.clear();
-  if (is_slice_covered(slice, report.markers, kPoolReplicaCount)) {
+  const size_t base_index = editor.get_map().get_base_index(report.first_key);
+  // A shutdown destages without a confirmation, so one of the three may lack the marked blocks.
+  if (editor.get_map().base_slices[base_index]->has_three_complete_replicas &&
+      is_rule_enabled("map.marker_allows_two_replicas")) {
+    allow_two_replicas(editor.get_map(), editor.edit_pool_placement(base_index));
+  }
+  if (is_slice_covered(slice, report.markers, kMinPoolReplicaCount)) {
     record_probe("map.marker_accepted");
   } else if (is_slice_covered(slice, report.markers, 1)) {
     record_probe("map.single_replica_marker_accepted");
-    record_single_replica(editor, editor.get_map().get_base_index(report.first_key));
+    record_single_replica(editor, base_index);
   } else {
     record_probe("map.slice_lost");
     slice.loss_version = slice.epoch;
@@ -115,7 +121,7 @@ Transition plan_marker_report(
       if (slice.home || !slice.may_be_dirty || may_have_serving_pair(slice)) continue;
       ShutdownMarkers markers = get_markers(static_cast<uint32_t>(index));
       // A retained copy stays the second copy of blocks that only one replica took.
-      if (slice.retained.empty() || is_slice_covered(slice, markers, kPoolReplicaCount)) {
+      if (slice.retained.empty() || is_slice_covered(slice, markers, kMinPoolReplicaCount)) {
         reports.push_back({slice.first_key, std::move(markers)});
       }
     }

@@ -40,7 +40,7 @@ ShutdownStep plan_step_in_stopped_cluster(const ClusterMap& map) {
   };
   const auto can_be_cleaned = [&](const Slice& slice) {
     return has_dirty_copy(slice) &&
-           count_active_replicas(map.get_base_slice(slice.first_key)) >= kPoolReplicaCount;
+           count_active_replicas(map.get_base_slice(slice.first_key)) >= kMinPoolReplicaCount;
   };
   return wait_or_continue(count_slices(map, can_be_cleaned), "slices to be destaged",
                           ShutdownAction::kExit, count_slices(map, has_dirty_copy) != 0);
@@ -83,7 +83,7 @@ ShutdownStep plan_pool_step(const ClusterMap& map, const Node& node) {
   };
   return wait_or_continue(std::ranges::count_if(map.base_slices, is_only_replica),
                           "base slices to get a second replica", ShutdownAction::kEvict,
-                          remaining_domains.size() < kPoolReplicaCount);
+                          remaining_domains.size() < kMinPoolReplicaCount);
 }
 
 void begin_shutdown(MapEditor& editor, Node node) {

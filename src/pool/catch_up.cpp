@@ -24,8 +24,9 @@ std::vector<ShardId> list_unmerged_replicas(const ShardContext& context, uint32_
         replica.retained_epoch <= stored.state.in_sync_epoch) {
       continue;
     }
-    // An old disk may have an interrupted write that hosts have since seen as absent.
-    if (replica.is_rolled_back && are_trusted_replicas_sufficient(base)) continue;
+    // An old or outdated replica may have an interrupted write that hosts have since seen as
+    // absent.
+    if (!is_trusted(replica) && are_trusted_replicas_sufficient(base)) continue;
     shards.push_back(replica.shard);
   }
   return shards;
@@ -43,7 +44,7 @@ void CatchUp::handle_map(const ClusterMap* previous) {
     update_job(index);
     const PoolReplica* own = context_.find_own_replica(index);
     if (own != nullptr && own->state == ReplicaState::kInSync &&
-        is_sole_replica_unconfirmed(*bases[index])) {
+        is_placement_unconfirmed(*bases[index])) {
       unconfirmed_indexes_.insert(index);
     } else {
       unconfirmed_indexes_.erase(index);
@@ -245,7 +246,7 @@ void CatchUp::cancel_move_if_full(uint32_t base_index) {
   const BaseSlice& base = context_.get_base(base_index);
   if (context_.find_own_replica(base_index) != nullptr &&
       !context_.store.can_grow(kBlocksPerExtent, false) &&
-      count_pool_replicas(base, ReplicaState::kInSync) >= kPoolReplicaCount &&
+      is_fully_redundant(context_.get_map(), base) &&
       !context_.store.get_index().get_replica(base_index).get_extents().empty()) {
     context_.control.propose(make_move_cancellation_transition({base_index, base.pool_epoch}));
   }

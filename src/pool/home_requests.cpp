@@ -414,11 +414,11 @@ Task<> HomeRequests::recover_slice(RequestOrigin origin, RoutingKey slice_key) {
   PoolStatus status = check_home(origin, slice_key);
   // Two in-sync replicas hold the result, and this one copies it before it is in sync. One is
   // enough if its destruction already counts as a loss.
-  const bool is_skipped =
-      status == PoolStatus::kOk && !is_in_sync(base_index) &&
-      (count_pool_replicas(context_.get_base(base_index), ReplicaState::kInSync) >= 2 ||
-       context_.get_base(base_index).destroyed_replica_count != 0) &&
-      catch_up_.repeat_comparison(base_index);
+  const bool is_skipped = status == PoolStatus::kOk && !is_in_sync(base_index) &&
+                          (count_pool_replicas(context_.get_base(base_index),
+                                               ReplicaState::kInSync) >= kMinPoolReplicaCount ||
+                           context_.get_base(base_index).destroyed_replica_count != 0) &&
+                          catch_up_.repeat_comparison(base_index);
   ByteVector output;
   if (status == PoolStatus::kOk && !is_skipped) {
     status = co_await reconcile_replica(base_index);
@@ -486,7 +486,7 @@ Task<PoolStatus> HomeRequests::merge_unexcluded_replicas(PullOptions options) {
   PoolStatus status = PoolStatus::kOk;
   for (const PoolReplica& replica : base.pool_replicas) {
     if (status == PoolStatus::kOk && !is_active(replica) &&
-        replica.retained_epoch > stored.state.in_sync_epoch && !replica.is_rolled_back &&
+        replica.retained_epoch > stored.state.in_sync_epoch && is_trusted(replica) &&
         is_rule_enabled("pool.merge_before_load")) {
       status = co_await pull_replica(resources_, options, replica.shard);
     }

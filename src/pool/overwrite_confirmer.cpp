@@ -47,7 +47,7 @@ bool OverwriteConfirmer::is_replaceable(uint32_t base_index) const {
   const BaseSlice& base = context_.get_base(base_index);
   const PoolReplica* own = context_.find_own_replica(base_index);
   return !base.may_use_sole_replica && own != nullptr && is_complete(*own) &&
-         count_pool_replicas(base, ReplicaState::kInSync) < kPoolReplicaCount &&
+         count_pool_replicas(base, ReplicaState::kInSync) < kMinPoolReplicaCount &&
          is_rule_enabled("pool.mark_before_release");
 }
 
@@ -115,7 +115,7 @@ std::optional<std::vector<ShardId>> OverwriteConfirmer::list_confirming_peers(
     uint32_t base_index) const {
   const ClusterMap& map = context_.get_map();
   const BaseSlice& base = context_.get_base(base_index);
-  if (is_replaceable(base_index) && count_active_replicas(base) < kPoolReplicaCount) {
+  if (is_replaceable(base_index) && count_active_replicas(base) < kMinPoolReplicaCount) {
     return std::nullopt;
   }
   // Any other replica copies from these before it is in sync.
@@ -133,7 +133,7 @@ std::optional<std::vector<ShardId>> OverwriteConfirmer::list_confirming_peers(
   std::vector<ShardId> peers = list_unmerged_replicas(context_, base_index);
   std::erase_if(peers, [&](ShardId peer) {
     const PoolReplica& replica = *std::ranges::find(base.pool_replicas, peer, &PoolReplica::shard);
-    return is_partial(replica) || replica.is_rolled_back ||
+    return is_partial(replica) || !is_trusted(replica) ||
            (skips_down_nodes && !map.is_node_up(peer.node));
   });
   return peers;

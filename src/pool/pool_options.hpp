@@ -33,6 +33,7 @@ struct PoolOptions {
   // An extent with at most this many blocks and runs of tombstones gets no page.
   uint32_t max_inline_entry_count = 32;
   StepLimit step_limit;
+  bool is_file_preallocated = false;  // Otherwise free segments return to the file system.
 };
 
 }  // namespace symblock

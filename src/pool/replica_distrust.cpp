@@ -15,7 +15,7 @@ bool propose_distrust(ShardContext& context, uint32_t base_index, ShardId shard,
   }
   // A shutdown may have destaged to this replica alone.
   const auto is_unreplicated = [](const ShutdownMarker& marker) {
-    return marker.replica_count < kPoolReplicaCount;
+    return marker.replica_count < kMinPoolReplicaCount;
   };
   const auto is_complete_peer = [shard](const PoolReplica& replica) {
     return replica.shard != shard && is_complete(replica);

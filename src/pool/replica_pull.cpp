@@ -465,7 +465,8 @@ class ReplicaPull {
     const BaseSlice& base = context_.get_base(options_.base_index);
     const size_t in_sync_count = count_pool_replicas(base, ReplicaState::kInSync);
     const auto is_replaced = [&](const PoolReplica& replica) {
-      return in_sync_count >= kPoolReplicaCount || (!is_active(replica) && !is_partial(replica));
+      return is_fully_redundant(context_.get_map(), base) ||
+             (!is_active(replica) && !is_partial(replica));
     };
     const bool is_replacing = is_partial(*own) && in_sync_count != 0 &&
                               std::ranges::any_of(base.pool_replicas, is_replaced);

@@ -50,8 +50,7 @@ bool list_witnesses(const ClusterMap& map, const Slice& slice, WitnessList& witn
   for (const PoolReplica& replica : base.pool_replicas) {
     if (is_active(replica)) witnesses.push_back(replica.shard);
   }
-  return count_pool_replicas(base, ReplicaState::kInSync) != 0 &&
-         !is_sole_replica_unconfirmed(base);
+  return count_pool_replicas(base, ReplicaState::kInSync) != 0 && !is_placement_unconfirmed(base);
 }
 
 void group_shards(FlushPlan& plan) {

@@ -40,7 +40,8 @@ void MarkerWriter::start_attempt() {
   DestagePass& pass = *attempt_->pass;
   pass.is_urgent = true;
   pass.is_for_single_replica =
-      count_active_replicas(base) < kPoolReplicaCount && is_rule_enabled("single_replica_marker");
+      (count_active_replicas(base) < kMinPoolReplicaCount || base.has_three_complete_replicas) &&
+      is_rule_enabled("single_replica_marker");
   pass.blocks.reserve(home_.cache.get_dirty_count());
   for (const Slot& slot : home_.cache.get_dirty_slots()) pass.blocks.push_back(slot.address);
   home_.schedule_full_run();
@@ -55,7 +56,7 @@ void MarkerWriter::advance_marker() {
   if (attempt_ == nullptr) return;
   // An unconfirmed replica takes the dirty blocks, because the confirmation needs the database. But
   // a merge may skip that replica, so the shutdown still waits for the confirmation.
-  const bool is_confirmed = !is_sole_replica_unconfirmed(home_.get_base_slice());
+  const bool is_confirmed = !is_placement_unconfirmed(home_.get_base_slice());
   if (attempt_->unsent_pieces && attempt_->unsent_pieces->empty()) {
     if (is_confirmed) finish_attempt();
     return;
@@ -114,7 +115,7 @@ void MarkerWriter::send_piece() {
     attempt_->is_write_in_flight = false;
     if (status != PoolStatus::kOk) return;
     attempt_->unsent_pieces->erase(attempt_->unsent_pieces->begin());
-    if (attempt_->unsent_pieces->empty() && !is_sole_replica_unconfirmed(home_.get_base_slice())) {
+    if (attempt_->unsent_pieces->empty() && !is_placement_unconfirmed(home_.get_base_slice())) {
       finish_attempt();
     }
   };

@@ -45,7 +45,7 @@ bool PoolClient::is_full(RoutingKey key) const {
 }
 
 std::optional<PoolClient::PoolOperation> PoolClient::address_all_replicas(RoutingKey key) {
-  if (is_sole_replica_unconfirmed(messenger_.get_map()->get_base_slice(key))) return std::nullopt;
+  if (is_placement_unconfirmed(messenger_.get_map()->get_base_slice(key))) return std::nullopt;
   return address_active_replicas(key);
 }
 
@@ -76,8 +76,8 @@ uint64_t PoolClient::add_operation(PoolOperation operation, RoutingKey key, Call
 
 bool PoolClient::can_write(RoutingKey key) {
   const auto operation = address_all_replicas(key);
-  return operation &&
-         (operation->pending_links.size() >= 2 || !is_rule_enabled("two_pool_replicas"));
+  return operation && (operation->pending_links.size() >= kMinPoolReplicaCount ||
+                       !is_rule_enabled("two_pool_replicas"));
 }
 
 bool PoolClient::has_matching_link(RoutingKey key, const auto& is_matching) const {
@@ -174,11 +174,13 @@ bool PoolClient::send_read(RoutingKey key, PoolReadRequest request, Callback cal
 void PoolClient::confirm_sole_replica(RoutingKey key) {
   const ClusterMap& map = *messenger_.get_map();
   const BaseSlice& base = map.get_base_slice(key);
-  if (!map.settings.is_stopping || !is_sole_replica_unconfirmed(base)) return;
+  if (!map.settings.is_stopping || !is_placement_unconfirmed(base)) return;
   const ReplicaReport report{static_cast<uint32_t>(map.get_base_index(key)), base.pool_epoch};
-  const PoolReplica& replica = *std::ranges::find_if(base.pool_replicas, is_active);
-  PoolLink& link = get_link(replica.shard);
-  if (replica.state != ReplicaState::kInSync || link.get_channel() == nullptr ||
+  const auto replica =
+      std::ranges::find(base.pool_replicas, ReplicaState::kInSync, &PoolReplica::state);
+  if (replica == base.pool_replicas.end()) return;
+  PoolLink& link = get_link(replica->shard);
+  if (link.get_channel() == nullptr ||
       std::exchange(confirmation_epochs_[report.base_index], base.pool_epoch) == base.pool_epoch) {
     return;
   }

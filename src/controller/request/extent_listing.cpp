@@ -127,7 +127,7 @@ class VolumeListing final : public Listing {
   // A trim may skip an extent only if two disks lack it.
   [[nodiscard]] bool is_listable(const BaseSlice& base) const {
     if (is_for_trim() &&
-        (count_active_replicas(base) < kPoolReplicaCount || base.destroyed_replica_count != 0)) {
+        (count_active_replicas(base) < kMinPoolReplicaCount || base.destroyed_replica_count != 0)) {
       return false;
     }
     return std::ranges::all_of(

@@ -63,7 +63,8 @@ void FaultInjector::prefill_pool(double utilization) {
   for (const auto& [id, node] : *map->nodes) {
     domain_capacities[node.failure_domain] += node.shard_capacity * node.shard_count;
   }
-  const auto capacity = static_cast<double>(compute_replicated_capacity(domain_capacities));
+  const auto capacity = static_cast<double>(
+      compute_replicated_capacity(domain_capacities, map->settings.pool_replica_count));
   const auto size = static_cast<uint64_t>(utilization * capacity / kBlockSize) * kBlockSize;
   spdlog::info("prefill {} of {} bytes", size, capacity);
   write_filler_volume(size);

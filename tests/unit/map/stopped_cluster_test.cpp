@@ -28,7 +28,7 @@ class StoppedClusterTest : public testing::Test, public MapBuilder {
 
   [[nodiscard]] size_t count_unwritable_base_slices() const {
     return count_base_slices(
-        [](const BaseSlice& base) { return count_active_replicas(base) < kPoolReplicaCount; });
+        [](const BaseSlice& base) { return count_active_replicas(base) < kMinPoolReplicaCount; });
   }
 
   [[nodiscard]] size_t count_postponed_rebuilds() const {

@@ -405,7 +405,7 @@ TEST_F(OverwriteLimit, OfflineSlicesOfAFullShardDoNotStopTheWritesToItsOtherSlic
   }
   ASSERT_TRUE(home->list_in_sync_nodes(offline_blocks[0]).empty());
   cluster->start_node(1);
-  EXPECT_TRUE(wait_until_in_sync(kPoolReplicaCount));
+  EXPECT_TRUE(wait_until_in_sync(kMinPoolReplicaCount));
 }
 
 }  // namespace

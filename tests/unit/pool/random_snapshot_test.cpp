@@ -264,7 +264,7 @@ class RandomSnapshotRun {
     uint64_t expected_size = 0;
     for (uint64_t extent = 0; extent < workload_.extent_count; ++extent) {
       for (const WriteVersion version : get_expected_versions(extent, std::nullopt)) {
-        expected_size += version != 0 ? kPoolReplicaCount * kBlockSize : 0;
+        expected_size += version != 0 ? kMinPoolReplicaCount * kBlockSize : 0;
       }
     }
     const auto get_used_size = [this] {

@@ -39,7 +39,7 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} slices lack a mirror or a second pool replica."
+          summary: "{{ $value }} slices lack a mirror or a pool replica."
       - alert: SymblockClusterStopped
         expr: max by (cluster) (symblock_cluster_stopped) == 1
         for: 15m
@@ -139,6 +139,30 @@ groups:
 
   - name: symblock-capacity
     rules:
+      - alert: SymblockRebuildBlocked
+        expr: max by (cluster) (symblock_cluster_blocked_rebuild_bytes) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Redundancy cannot return: the pool nodes lack {{ $value | humanize1024 }}B."
+      - record: symblock:pool_used_share:ratio
+        expr: >-
+          sum by (cluster) (symblock_pool_used_bytes)
+          / max by (cluster) (symblock_cluster_usable_bytes * symblock_cluster_pool_replicas)
+      - alert: SymblockPoolAboveUsableCapacity
+        expr: symblock:pool_used_share:ratio > 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The pool holds {{ $value | humanizePercentage }} of what it can rebuild after a failure."
+      - alert: SymblockPoolFillingUp
+        expr: >-
+          symblock:pool_used_share:ratio > 0.5
+          and predict_linear(symblock:pool_used_share:ratio[1h], 24 * 3600) > 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "At this rate, the pool exceeds its usable capacity within a day."
       - alert: SymblockPoolSpaceLow
         expr: symblock_pool_used_bytes / symblock_pool_capacity_bytes > 0.8
         for: 5m

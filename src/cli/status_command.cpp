@@ -50,6 +50,11 @@ void print_status(const Json& status, const RiskList& risks) {
     fmt::print("        {} of the pool is held by snapshots\n",
                format_size(status["snapshot_bytes"]));
   }
+  fmt::print("Pool:   {} of {} used, with {} replicas{}\n", format_size(status["used_bytes"]),
+             format_size(status["usable_bytes"]), status["pool_replicas"].get<uint32_t>(),
+             status["overcommitment"] > 1 ? fmt::format(", overcommitted {:.1f} times",
+                                                        status["overcommitment"].get<double>())
+                                          : "");
   fmt::print("Map:    version {}, {} slices, {} sessions\n", status["map_version"].get<size_t>(),
              status["slices"]["total"].get<size_t>(), status["session_count"].get<size_t>());
   print_node_table(status["controllers"], NodeRole::kController, "controller", risks);

@@ -1,6 +1,7 @@
 #include "config/cluster_config.hpp"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 
 #include "base/units.hpp"
@@ -14,6 +15,10 @@ namespace symblock {
 namespace {
 
 constexpr uint32_t kMinSlicesPerShard = 16;
+constexpr std::array kPreallocationKeys{
+    std::pair("preallocate_cache_images", &ClusterConfig::preallocates_cache_images),
+    std::pair("preallocate_pool_files", &ClusterConfig::preallocates_pool_files),
+    std::pair("preallocate_etcd_reserve", &ClusterConfig::preallocates_etcd_reserve)};
 
 EtcdConfig read_etcd(TableReader& reader) {
   EtcdConfig member;
@@ -218,8 +223,8 @@ Result<ClusterConfig> load_cluster_config_without_key(const std::filesystem::pat
     reader.read_path("key_file", config.key_path);
     reader.read_boolean("trust_loopback_nbd", config.trusts_loopback_nbd);
     reader.read_boolean("pin_shards", config.pins_shards);
-    if (reader.has_key("preallocate_cache_images")) {
-      reader.read_boolean("preallocate_cache_images", config.preallocates_cache_images.emplace());
+    for (const auto& [key, field] : kPreallocationKeys) {
+      if (reader.has_key(key)) reader.read_boolean(key, (config.*field).emplace());
     }
     reader.read_tables("nbd_client", [&](TableReader& table) { read_nbd_client(table, config); });
   });
@@ -260,8 +265,8 @@ Result<void> save_cluster_config(const ClusterConfig& config, const std::filesys
   table.insert("key_file", config.key_path.string());
   if (config.trusts_loopback_nbd) table.insert("trust_loopback_nbd", true);
   if (!config.pins_shards) table.insert("pin_shards", false);
-  if (config.preallocates_cache_images) {
-    table.insert("preallocate_cache_images", *config.preallocates_cache_images);
+  for (const auto& [key, field] : kPreallocationKeys) {
+    if (config.*field) table.insert(key, *(config.*field));
   }
   toml::array nbd_clients;
   for (const auto& [address, host_name] : config.nbd_hosts) {

@@ -13,7 +13,7 @@
 #include "map/failure_domains.hpp"
 #include "map/map_check.hpp"
 #include "map/pool_replicas.hpp"
-#include "map/volume_access.hpp"
+#include "map/pool_space.hpp"
 
 namespace symblock {
 namespace {
@@ -136,10 +136,12 @@ void add_redundancy_risks(const ClusterStatus& status, const CopyHolders& holder
         "Out of sync", holders.outdated_caches, risks);
   }
   if (summary.pool_degraded_count > 0) {
-    add_slice_risk(
-        *status.map, Health::kDegraded,
-        fmt::format("{} slices have only one pool replica in sync.", summary.pool_degraded_count),
-        "Out of sync", holders.outdated_replicas, risks);
+    add_slice_risk(*status.map, Health::kDegraded,
+                   fmt::format("{} slices have {} in sync.", summary.pool_degraded_count,
+                               status.map->settings.pool_replica_count == kMinPoolReplicaCount
+                                   ? "only one pool replica"
+                                   : "fewer than three pool replicas"),
+                   "Out of sync", holders.outdated_replicas, risks);
   }
   if (RedundancyEstimate estimate = estimate_redundancy(status); !estimate.description.empty()) {
     risks.add_risk(Health::kOk, std::move(estimate.description));
@@ -254,13 +256,14 @@ void add_limit_risks(const ClusterStatus& status, RiskList& risks) {
                                "'symblock session close' closes those of crashed processes.",
                                count, kMaxSessionCount));
   }
-  const uint64_t usable_bytes = status.estimate_storable_bytes();
-  const uint64_t provisioned_bytes = compute_provisioned_bytes(*status.map);
-  if (usable_bytes != 0 && provisioned_bytes > usable_bytes) {
+  const uint64_t usable_bytes = estimate_usable_bytes(*status.map);
+  const uint64_t used_bytes = status.estimate_used_bytes().value_or(0);
+  if (used_bytes > usable_bytes &&
+      count_pool_domains(*status.map) > status.map->settings.pool_replica_count) {
     risks.add_risk(Health::kOk,
-                   fmt::format("The pool is overcommitted: the volumes have {} in total, and the "
-                               "pool nodes that are up can store {}.",
-                               format_size(provisioned_bytes), format_size(usable_bytes)));
+                   fmt::format("The pool holds {}, and can rebuild only {} after its largest "
+                               "failure domain fails. Delete or trim data, or add a pool node.",
+                               format_size(used_bytes), format_size(usable_bytes)));
   }
 }
 

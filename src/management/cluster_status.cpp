@@ -2,12 +2,11 @@
 
 #include <algorithm>
 
-#include "block/storage_limits.hpp"
 #include "management/cluster_risks.hpp"
 #include "map/drain_transitions.hpp"
-#include "map/pool_replicas.hpp"
-
 #include "map/failure_domains.hpp"
+#include "map/pool_replicas.hpp"
+#include "map/pool_space.hpp"
 
 namespace symblock {
 
@@ -49,8 +48,9 @@ uint64_t ClusterStatus::sum_metric(NodeRole role, uint64_t ShardSample::* field)
   return sum;
 }
 
-uint64_t ClusterStatus::compute_usable_bytes(const std::vector<std::string>& excluded_names) const {
-  std::map<std::string_view, uint64_t> domain_bytes;
+uint64_t ClusterStatus::compute_capacity_bytes(
+    const std::vector<std::string>& excluded_names) const {
+  DomainCapacities domain_bytes;
   for (const NodeMetrics& entry : metrics) {
     const Node* node = map->find_node(entry.node);
     if (node == nullptr || node->role != NodeRole::kPool || node->is_draining ||
@@ -63,24 +63,27 @@ uint64_t ClusterStatus::compute_usable_bytes(const std::vector<std::string>& exc
 }
 
 uint64_t ClusterStatus::estimate_storable_bytes() const {
-  // At worst, the two copies of an index page come with every 33 blocks. The pages that can be
-  // dirty at once, with the default index cache, also enlarge the reserve for checkpoints.
-  constexpr uint64_t kBlocksPerPage = 33;
-  constexpr uint64_t kPageSlotCount = 2;
-  constexpr uint64_t kCheckpointSlotCount = 3;
-  constexpr uint64_t kMaxDirtyPageBytes = kDefaultIndexCacheSize * 3 / 2;
   uint64_t shard_count = 0;
   for (const Node* node : map->list_up_nodes(NodeRole::kPool)) shard_count += node->shard_count;
-  const uint64_t usable_bytes = compute_usable_bytes();
-  const uint64_t used_bytes =
-      sum_metric(NodeRole::kPool, &ShardSample::used_bytes) / map->settings.pool_replica_count;
-  const uint64_t free_bytes = usable_bytes - std::min(usable_bytes, used_bytes);
-  const uint64_t checkpoint_bytes =
-      kCheckpointSlotCount *
-      std::min(free_bytes / (kBlocksPerPage + kPageSlotCount + kCheckpointSlotCount),
-               kMaxDirtyPageBytes * shard_count / map->settings.pool_replica_count);
-  return usable_bytes - checkpoint_bytes -
-         (free_bytes - checkpoint_bytes) / (kBlocksPerPage + kPageSlotCount) * kPageSlotCount;
+  return subtract_index_pages(
+      *map, compute_capacity_bytes(),
+      sum_metric(NodeRole::kPool, &ShardSample::used_bytes) / map->settings.pool_replica_count,
+      shard_count);
+}
+
+// Hashing spreads the data evenly, so the replicas that have been counted stand for the others.
+std::optional<uint64_t> ClusterStatus::estimate_used_bytes() const {
+  uint64_t replica_count = 0;
+  for (const auto& base : map->base_slices) {
+    replica_count += std::ranges::count_if(base->pool_replicas, [&](const PoolReplica& replica) {
+      return !is_partial(replica) && find_metrics(replica.shard.node) != nullptr;
+    });
+  }
+  if (replica_count == 0) return std::nullopt;
+  const auto used_bytes =
+      static_cast<double>(sum_metric(NodeRole::kPool, &ShardSample::used_bytes));
+  return static_cast<uint64_t>(used_bytes * static_cast<double>(map->base_slices.size()) /
+                               static_cast<double>(replica_count));
 }
 
 uint64_t ClusterStatus::get_copy_rate(NodeRole role) const {

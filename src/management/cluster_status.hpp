@@ -1,6 +1,7 @@
 // The map together with the nodes' metrics, and what they mean to an operator.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -28,10 +29,12 @@ struct ClusterStatus {
   // Returns the sum of `field` over the nodes with `role`.
   [[nodiscard]] uint64_t sum_metric(NodeRole role, uint64_t ShardSample::* field) const;
   // Returns the data that the pool nodes can store, without those that drain or are named.
-  [[nodiscard]] uint64_t compute_usable_bytes(
+  [[nodiscard]] uint64_t compute_capacity_bytes(
       const std::vector<std::string>& excluded_names = {}) const;
-  // The usable bytes, less the index pages that further data may need.
+  // That capacity, less the index pages that further data may need.
   [[nodiscard]] uint64_t estimate_storable_bytes() const;
+  // Returns the size of one replica of the pool's data, unless no node with replicas has answered.
+  [[nodiscard]] std::optional<uint64_t> estimate_used_bytes() const;
   // Returns the bytes per second with which the nodes with `role` restore or move copies.
   [[nodiscard]] uint64_t get_copy_rate(NodeRole role) const;
   // Returns one text per risk for a terminal, each with the operator's action if any.

@@ -10,7 +10,6 @@
 #include "management/command_error.hpp"
 #include "management/description.hpp"
 #include "map/drain_transitions.hpp"
-#include "map/pool_replicas.hpp"
 
 namespace symblock {
 namespace {
@@ -33,21 +32,12 @@ size_t count_remaining_copies(const ClusterMap& map, const std::vector<std::stri
   return count;
 }
 
-// Returns the size of all replicas of all acknowledged data. Hashing spreads the data evenly, so
-// the nodes that have reported stand for the others. Every dirty block counts as a new one.
+// Returns the size of one replica of all acknowledged data. Every dirty block counts as a new one.
 uint64_t estimate_stored_bytes(const ClusterStatus& status) {
-  uint64_t replica_count = 0;
-  for (const auto& base : status.map->base_slices) {
-    replica_count += std::ranges::count_if(base->pool_replicas, [&](const PoolReplica& replica) {
-      return !is_partial(replica) && status.find_metrics(replica.shard.node) != nullptr;
-    });
-  }
-  if (replica_count == 0)
+  const std::optional<uint64_t> used_bytes = status.estimate_used_bytes();
+  if (!used_bytes)
     throw CommandError(EAGAIN, "no pool node with replicas has reported its used space");
-  const uint64_t used_bytes = status.sum_metric(NodeRole::kPool, &ShardSample::used_bytes);
-  return status.map->settings.pool_replica_count *
-         (used_bytes / replica_count * status.map->base_slices.size() +
-          status.sum_metric(NodeRole::kController, &ShardSample::dirty_bytes));
+  return *used_bytes + status.sum_metric(NodeRole::kController, &ShardSample::dirty_bytes);
 }
 
 // A drain that fills the remaining pool nodes would make hosts' writes fail.
@@ -62,9 +52,9 @@ void check_pool_space(const ClusterStatus& status, const std::vector<std::string
           node->name);
     }
   }
-  const uint64_t remaining_capacity =
-      status.map->settings.pool_replica_count * status.compute_usable_bytes(names);
-  const uint64_t used_bytes = estimate_stored_bytes(status);
+  const uint32_t replica_count = status.map->settings.pool_replica_count;
+  const uint64_t remaining_capacity = replica_count * status.compute_capacity_bytes(names);
+  const uint64_t used_bytes = replica_count * estimate_stored_bytes(status);
   if (used_bytes > remaining_capacity / 100 * kMaxPoolPercentAfterDrain) {
     throw CommandError(
         ENOSPC,

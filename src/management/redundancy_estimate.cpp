@@ -6,6 +6,7 @@
 #include "management/description.hpp"
 #include "map/drain_transitions.hpp"
 #include "map/pool_replicas.hpp"
+#include "map/pool_space.hpp"
 #include "map/shutdown_transitions.hpp"
 
 namespace symblock {
@@ -18,10 +19,19 @@ uint64_t estimate_missing_pool_bytes(const ClusterStatus& status) {
   for (const auto& base : status.map->base_slices) {
     const size_t in_sync_count = count_pool_replicas(*base, ReplicaState::kInSync);
     replica_count += in_sync_count;
-    missing_count += in_sync_count == 1;
+    const size_t target_count = status.map->settings.pool_replica_count;
+    if (in_sync_count != 0) missing_count += target_count - std::min(target_count, in_sync_count);
   }
   return status.sum_metric(NodeRole::kPool, &ShardSample::used_bytes) /
          std::max<uint64_t>(replica_count, 1) * missing_count;
+}
+
+// Whether the replicas that are being copied leave the base slice short of the target.
+bool lacks_replacement(const ClusterMap& map, const BaseSlice& base) {
+  const auto count = std::ranges::count_if(base.pool_replicas, [&](const PoolReplica& replica) {
+    return is_active(replica) || can_rejoin(map, base, replica);
+  });
+  return count < map.settings.pool_replica_count;
 }
 
 // Returns what must happen before the missing copies can be made, or an empty string.
@@ -40,6 +50,10 @@ std::string find_precondition(const ClusterStatus& status) {
   if (status.summary.pool_degraded_count != 0 && count_up_domains(map, NodeRole::kPool) < 2) {
     return "a pool node in a second failure domain is up";
   }
+  if (std::ranges::any_of(map.base_slices,
+                          [&](const auto& base) { return lacks_replacement(map, *base); })) {
+    return "a pool node in a further failure domain is up and not draining";
+  }
   return {};
 }
 
@@ -47,6 +61,13 @@ std::string find_precondition(const ClusterStatus& status) {
 
 RedundancyEstimate estimate_redundancy(const ClusterStatus& status) {
   if (status.summary.health == Health::kOk) return {0, ""};
+  if (const uint64_t bytes = SpaceForecast(*status.map).count_blocked_bytes(); bytes != 0) {
+    return {std::nullopt,
+            fmt::format("The rebuild is blocked: its pool nodes lack about {}. Start the nodes "
+                        "that are down, add a pool node, or delete or trim data.",
+                        format_size(bytes)),
+            bytes};
+  }
   if (const std::string precondition = find_precondition(status); !precondition.empty()) {
     return {std::nullopt, fmt::format("Redundancy returns after {}.", precondition)};
   }

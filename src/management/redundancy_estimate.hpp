@@ -11,7 +11,8 @@ namespace symblock {
 struct RedundancyEstimate {
   // Until every slice has all its copies, at the current copy rates. Empty if that is unknown.
   std::optional<uint64_t> remaining_seconds;
-  std::string description;  // One sentence, or empty if no copy is missing.
+  std::string description;     // Empty if no copy is missing.
+  uint64_t blocked_bytes = 0;  // The space that the pool's rebuild lacks.
 };
 
 RedundancyEstimate estimate_redundancy(const ClusterStatus& status);

@@ -5,7 +5,7 @@
 #include "management/node_description.hpp"
 #include "management/redundancy_estimate.hpp"
 #include "map/nvme_transitions.hpp"
-#include "map/pool_placement.hpp"
+#include "map/pool_space.hpp"
 #include "map/volume_access.hpp"
 
 namespace symblock {
@@ -15,14 +15,24 @@ Json describe_status(const ClusterStatus& status, bool is_abbreviated) {
   const auto sum_controllers = [&status](uint64_t ShardSample::* field) {
     return status.sum_metric(NodeRole::kController, field);
   };
-  const std::optional<uint64_t> seconds = estimate_redundancy(status).remaining_seconds;
+  const RedundancyEstimate redundancy = estimate_redundancy(status);
+  const std::optional<uint64_t> seconds = redundancy.remaining_seconds;
+  const uint64_t provisioned_bytes = compute_provisioned_bytes(*status.map);
+  const uint64_t usable_bytes = estimate_usable_bytes(*status.map);
   return {{"health", get_health_name(status.get_health())},
           {"map_version", status.map->version},
           {"is_stopping", status.map->settings.is_stopping},
           {"nvme_subsystem_nqn", get_subsystem_nqn(status.map->settings.cluster_id)},
           {"volume_count", status.map->volumes->size()},
-          {"provisioned_bytes", compute_provisioned_bytes(*status.map)},
-          {"usable_bytes", status.estimate_storable_bytes()},
+          {"provisioned_bytes", provisioned_bytes},
+          {"used_bytes", status.estimate_used_bytes().value_or(0)},
+          {"usable_bytes", usable_bytes},
+          {"storable_bytes", status.estimate_storable_bytes()},
+          {"overcommitment", usable_bytes == 0 ? Json()
+                                               : Json(static_cast<double>(provisioned_bytes) /
+                                                      static_cast<double>(usable_bytes))},
+          {"blocked_rebuild_bytes", redundancy.blocked_bytes},
+          {"pool_replicas", status.map->settings.pool_replica_count},
           {"session_count", status.map->sessions->size()},
           {"snapshot_bytes", status.sum_metric(NodeRole::kPool, &ShardSample::pool_snapshot_bytes) /
                                  status.map->settings.pool_replica_count},

@@ -136,6 +136,7 @@ Result<void> admit_node(MapEditor& editor, Node node, const StorageEvidence& evi
   // It needs only the writes that it has missed, so its replacements stop copying.
   node.is_restarting = node.role == NodeRole::kPool && !is_storage_new &&
                        is_rule_enabled("pool.await_returned_node");
+  if (!is_storage_new) node.shard_usages = known->shard_usages;
   node.slow_drain_count = is_same_process ? known->slow_drain_count : 0;
   node.start_version = is_same_process ? known->start_version : map.version;
   std::vector<uint32_t> rolled_back_indexes;

@@ -110,6 +110,12 @@ bool is_returning(const ClusterMap& map, const BaseSlice& base, const PoolReplic
          (is_active(replica) || can_rejoin(map, base, replica));
 }
 
+bool has_returning_replica(const ClusterMap& map, const BaseSlice& base) {
+  return std::ranges::any_of(base.pool_replicas, [&](const PoolReplica& replica) {
+    return is_returning(map, base, replica);
+  });
+}
+
 void retain_replica(PoolReplica& replica, MapVersion version) {
   replica.was_never_in_sync = is_partial(replica);
   replica.state = ReplicaState::kRetained;

@@ -72,6 +72,7 @@ bool is_domain_in_use(const ClusterMap& map, const BaseSlice& base, const Node& 
 bool can_rejoin(const ClusterMap& map, const BaseSlice& base, const PoolReplica& replica);
 // Whether `replica` has been in sync, and is fetching the writes that it has missed since.
 bool is_returning(const ClusterMap& map, const BaseSlice& base, const PoolReplica& replica);
+bool has_returning_replica(const ClusterMap& map, const BaseSlice& base);
 
 // Makes the active `replica` retained as of map version `version`.
 void retain_replica(PoolReplica& replica, MapVersion version);

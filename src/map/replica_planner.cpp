@@ -21,6 +21,10 @@ constexpr size_t kMinMoveLimit = 64;
 // A replica moves only if its source stays this much fuller than its target.
 constexpr double kMoveThreshold = 1.02;
 constexpr double kDeviationCount = 3;
+// Shares of a shard's capacity. A move starts only below the first, and ends above the second.
+constexpr int64_t kMoveTargetPercent = 90;
+constexpr int64_t kPlannedPercent = kReplacementLimitPercent - kPlanningMarginPercent;
+constexpr int64_t kFullShardPercent = 100;
 
 // The hash gives a shard its mean number of extents, with a deviation of the mean's square root.
 // Returns the mean that leaves space for kDeviationCount of these, so small shards do not fill
@@ -37,10 +41,11 @@ bool is_moving(const ClusterMap& map, const BaseSlice& base) {
          is_fully_redundant(map, base);
 }
 
-bool has_returning_replica(const ClusterMap& map, const BaseSlice& base) {
-  return std::ranges::any_of(base.pool_replicas, [&](const PoolReplica& replica) {
-    return is_returning(map, base, replica);
-  });
+// Returns by how much the shard is full, or lacks the space for its rebuilds, with `added_bytes`.
+int64_t get_overflow_bytes(const ShardSpace& shard, int64_t added_bytes = 0) {
+  return shard.get_excess_bytes(
+      std::min(kFullShardPercent, shard.rebuild_limit_percent - kPlanningMarginPercent),
+      added_bytes);
 }
 
 // A stopped cluster lists the nodes of machines that are off as up. A replacement on one that stays
@@ -60,7 +65,7 @@ double estimate_balanced_replica_count(const ClusterMap& map, const Node& node) 
   const auto get_shard_bytes = [](const Node& other) {
     return static_cast<uint64_t>(compute_weight(other) * kExtentSize);
   };
-  std::map<std::string_view, uint64_t> domain_bytes;
+  DomainCapacities domain_bytes;
   for (const auto& [id, other] : *map.nodes) {
     const bool is_leaving = is_drained_by_administrator(&other);
     if (other.role == NodeRole::kPool && (!is_leaving || id == node.id)) {
@@ -75,20 +80,10 @@ double estimate_balanced_replica_count(const ClusterMap& map, const Node& node) 
   return (mean_count + 1) * kMoveThreshold * kMoveThreshold + 1;
 }
 
-ReplicaPlanner::ReplicaPlanner(MapEditor& editor) : editor_(editor), map_(editor.get_map()) {
-  for (const Node* node : map_.list_up_nodes(NodeRole::kPool)) {
-    for (uint32_t index = 0; index < node->shard_count; ++index) {
-      loads_[{node->id, index}] = {node, compute_weight(*node)};
-    }
-  }
-  for (const auto& base : map_.base_slices) {
-    // A returning replica is about to make its replacements obsolete.
-    const bool has_returning = has_returning_replica(map_, *base);
-    for (const PoolReplica& replica : base->pool_replicas) {
-      const auto entry = loads_.find(replica.shard);
-      const bool is_counted = has_returning ? !is_partial(replica) : is_active(replica);
-      if (is_counted && entry != loads_.end()) ++entry->second.count;
-    }
+ReplicaPlanner::ReplicaPlanner(MapEditor& editor)
+    : editor_(editor), map_(editor.get_map()), space_(map_) {
+  for (const auto& [shard, space] : space_.get_shards()) {
+    loads_.emplace(shard, ShardLoad{space, *space.node, compute_weight(*space.node)});
   }
 }
 
@@ -98,9 +93,9 @@ void ReplicaPlanner::add_missing_replicas(size_t base_index, bool may_use_draini
   if (is_replacement_deferred(map_, get_base(base_index))) return;
   for (size_t count = count_active_replicas(get_base(base_index));
        count < map_.settings.pool_replica_count; ++count) {
-    const auto shard = choose_shard(base_index);
+    const auto shard = choose_shard(base_index, kPlannedPercent);
     if (!shard) return;
-    if (get_load(*shard).node->is_draining &&
+    if (get_load(*shard).node.is_draining &&
         (!may_use_draining_node || count >= kMinPoolReplicaCount ||
          has_returning_replica(map_, get_base(base_index)))) {
       return;
@@ -116,17 +111,17 @@ void ReplicaPlanner::drop_excess_replicas(size_t base_index) {
   std::erase_if(base.pool_replicas, std::not_fn(is_complete));
   if (base.pool_replicas.size() == map_.settings.pool_replica_count) return;
   const ShardId source = choose_source(base);
-  --get_load(source).count;
+  space_.add_replicas(source, base_index, -1);
   std::erase_if(base.pool_replicas, make_node_predicate(source.node));
 }
 
 void ReplicaPlanner::start_moves() {
-  for (const auto& base : map_.base_slices) {
-    if (is_moving(map_, *base)) --get_load(choose_source(*base)).count;
+  for (size_t index = 0; index < map_.base_slices.size(); ++index) {
+    if (is_moving(map_, get_base(index))) add_departures(choose_source(get_base(index)), index, 1);
   }
   size_t move_count = 0;
   for (size_t index = 0; index < map_.base_slices.size(); ++index) {
-    reassign_copy(index);
+    reassign_copies(index);
     move_count += is_moving(map_, get_base(index));
   }
   const size_t move_limit = std::max(kMinMoveLimit, map_.base_slices.size() / kBaseSlicesPerMove);
@@ -137,17 +132,20 @@ void ReplicaPlanner::start_moves() {
 }
 
 // Ties are broken by a hash, so that the partners of a shard, and its rebuild, are spread.
-std::optional<ShardId> ReplicaPlanner::choose_shard(size_t base_index, const Node* source) const {
+std::optional<ShardId> ReplicaPlanner::choose_shard(size_t base_index, int64_t limit_percent,
+                                                    const Node* source) const {
   const BaseSlice& base = get_base(base_index);
-  std::optional<std::tuple<bool, double, size_t, ShardId>> best;
+  const int64_t bytes = space_.estimate_replica_bytes(base_index);
+  std::optional<std::tuple<bool, int64_t, double, size_t, ShardId>> best;
   for (const auto& [shard, load] : loads_) {
     const IntegerHash hash;
-    const std::tuple rank{load.node->is_draining, load.get_utilization(1),
+    const std::tuple rank{load.node.is_draining, load.space.get_excess_bytes(limit_percent, bytes),
+                          load.get_utilization(1),
                           hash(hash(hash(base_index + 1) + shard.node) + shard.index), shard};
-    if ((best && rank >= *best) || (load.node->is_draining && source != nullptr) ||
+    if ((best && rank >= *best) || (load.node.is_draining && source != nullptr) ||
         std::ranges::any_of(base.pool_replicas, make_node_predicate(shard.node)) ||
-        (is_domain_in_use(map_, base, *load.node) &&
-         (source == nullptr || source->failure_domain != load.node->failure_domain))) {
+        (is_domain_in_use(map_, base, load.node) &&
+         (source == nullptr || source->failure_domain != load.node.failure_domain))) {
       continue;
     }
     best = rank;
@@ -160,9 +158,10 @@ ShardId ReplicaPlanner::choose_source(const BaseSlice& base) {
     const ShardLoad& load = get_load(replica.shard);
     const bool is_replaced = std::ranges::any_of(base.pool_replicas, [&](const PoolReplica& other) {
       return other.state == ReplicaState::kSyncing &&
-             get_load(other.shard).node->failure_domain == load.node->failure_domain;
+             get_load(other.shard).node.failure_domain == load.node.failure_domain;
     });
-    return std::tuple{is_replaced, load.node->is_draining, load.get_utilization(0)};
+    return std::tuple{is_replaced, load.node.is_draining, get_overflow_bytes(load.space),
+                      load.get_utilization(0)};
   };
   const auto is_in_sync = [](const PoolReplica& replica) {
     return replica.state == ReplicaState::kInSync;
@@ -170,46 +169,78 @@ ShardId ReplicaPlanner::choose_source(const BaseSlice& base) {
   return std::ranges::max(base.pool_replicas | std::views::filter(is_in_sync), {}, get_rank).shard;
 }
 
-std::optional<ShardId> ReplicaPlanner::choose_better_shard(size_t base_index,
-                                                           const ShardLoad& source) {
-  const auto is_overloaded = [&](double target_utilization) {
-    return source.node->is_draining ||
-           source.get_utilization(-1) > target_utilization * kMoveThreshold;
-  };
-  if (!min_utilization_) {
-    min_utilization_ = HUGE_VAL;
-    for (const auto& [shard, load] : loads_) {
-      if (load.node->is_draining) continue;
-      min_utilization_ = std::min(*min_utilization_, load.get_utilization(1));
-    }
+const ReplicaPlanner::TargetBounds& ReplicaPlanner::get_target_bounds(int64_t limit_percent) {
+  const auto [entry, is_new] = target_bounds_.try_emplace(limit_percent);
+  TargetBounds& bounds = entry->second;
+  if (!is_new) return bounds;
+  for (const auto& [shard, load] : loads_) {
+    if (load.node.is_draining) continue;
+    bounds.min_utilization = std::min(bounds.min_utilization, load.get_utilization(1));
+    bounds.max_free_bytes =
+        std::max(bounds.max_free_bytes, load.space.get_free_bytes(limit_percent));
   }
-  if (!is_overloaded(*min_utilization_)) return std::nullopt;
-  const auto target = choose_shard(base_index, source.node);
-  return target && is_overloaded(get_load(*target).get_utilization(1)) ? target : std::nullopt;
+  return bounds;
 }
 
-void ReplicaPlanner::reassign_copy(size_t base_index) {
+std::optional<ShardId> ReplicaPlanner::choose_better_shard(size_t base_index,
+                                                           const ShardLoad& source,
+                                                           bool lacks_space,
+                                                           int64_t limit_percent) {
+  if (source.node.is_draining) return choose_shard(base_index, limit_percent, &source.node);
+  const int64_t bytes = space_.estimate_replica_bytes(base_index);
+  const auto is_better = [&](double target_utilization, int64_t free_bytes) {
+    return bytes <= free_bytes &&
+           ((lacks_space && bytes != 0) ||
+            source.get_utilization(-1) > target_utilization * kMoveThreshold);
+  };
+  const TargetBounds& bounds = get_target_bounds(limit_percent);
+  if (!is_better(bounds.min_utilization, bounds.max_free_bytes)) return std::nullopt;
+  const auto target = choose_shard(base_index, limit_percent, &source.node);
+  if (!target) return std::nullopt;
+  const ShardLoad& load = get_load(*target);
+  return is_better(load.get_utilization(1), load.space.get_free_bytes(limit_percent))
+             ? target
+             : std::nullopt;
+}
+
+void ReplicaPlanner::reassign_copies(size_t base_index) {
   const BaseSlice& base = get_base(base_index);
-  if (count_pool_replicas(base, ReplicaState::kSyncing) != 1 ||
+  if (count_pool_replicas(base, ReplicaState::kSyncing) == 0 ||
       count_pool_replicas(base, ReplicaState::kInSync) == 0 || has_returning_replica(map_, base)) {
     return;
   }
-  const PoolReplica copy =
-      *std::ranges::find(base.pool_replicas, ReplicaState::kSyncing, &PoolReplica::state);
-  ShardLoad& load = get_load(copy.shard);
-  ShardLoad* source = is_moving(map_, base) ? &get_load(choose_source(base)) : nullptr;
-  // The source was resumed, or has become emptier than the target.
-  const bool is_obsolete = source != nullptr && !source->node->is_draining &&
-                           (load.node->is_draining ||
-                            load.get_utilization(0) > source->get_utilization(1) * kMoveThreshold);
-  const auto target = is_obsolete ? std::nullopt : choose_better_shard(base_index, load);
+  for (const PoolReplica& replica : std::vector(base.pool_replicas)) {
+    if (replica.state == ReplicaState::kSyncing) reassign_copy(base_index, replica);
+  }
+}
+
+// Whether the source was resumed, has become emptier than the target, or the target has no space.
+bool ReplicaPlanner::is_move_obsolete(const ShardLoad& source, const ShardLoad& target) {
+  return !source.node.is_draining &&
+         (target.node.is_draining || target.space.get_excess_bytes(kPlannedPercent) != 0 ||
+          (get_overflow_bytes(source.space) == 0 &&
+           target.get_utilization(0) > source.get_utilization(1) * kMoveThreshold));
+}
+
+void ReplicaPlanner::reassign_copy(size_t base_index, const PoolReplica& copy) {
+  const BaseSlice& base = get_base(base_index);
+  const ShardLoad& load = get_load(copy.shard);
+  const auto source = is_moving(map_, base) ? std::optional(choose_source(base)) : std::nullopt;
+  const bool is_obsolete = source && is_move_obsolete(get_load(*source), load);
+  const int64_t limit_percent = get_copy_limit_percent(map_, base, copy) - kPlanningMarginPercent;
+  const bool lacks_space = load.space.get_excess_bytes(limit_percent, -load.departing_bytes) != 0 &&
+                           is_rule_enabled("pool.reassign_oversized_copy");
+  const auto target = is_obsolete
+                          ? std::nullopt
+                          : choose_better_shard(base_index, load, lacks_space,
+                                                lacks_space ? limit_percent : kMoveTargetPercent);
   if (!is_obsolete && !target) return;
   record_probe("pool.copy_reassigned");
-  --load.count;
-  if (is_obsolete) ++source->count;
+  space_.add_replicas(copy.shard, base_index, -1);
+  if (is_obsolete) add_departures(*source, base_index, -1);
   std::vector<PoolReplica>& replicas = editor_.edit_pool_placement(base_index).pool_replicas;
   const auto replica = std::ranges::find(replicas, copy);
-  if (source != nullptr || copy.since_epoch == map_.version) {
+  if (source || copy.since_epoch == map_.version) {
     replicas.erase(replica);
   } else {
     retain_replica(*replica, map_.version);  // It has the second copy of recent writes.
@@ -220,12 +251,22 @@ void ReplicaPlanner::reassign_copy(size_t base_index) {
 bool ReplicaPlanner::start_move(size_t base_index) {
   const BaseSlice& base = get_base(base_index);
   if (!is_fully_redundant(map_, base) || is_moving(map_, base)) return false;
-  ShardLoad& source = get_load(choose_source(base));
-  const auto target = choose_better_shard(base_index, source);
+  const ShardId source = choose_source(base);
+  const ShardLoad& load = get_load(source);
+  const bool lacks_space = get_overflow_bytes(load.space, -load.departing_bytes) != 0 &&
+                           is_rule_enabled("pool.relieve_full_shard");
+  const auto target = choose_better_shard(base_index, load, lacks_space, kMoveTargetPercent);
   if (!target) return false;
-  --source.count;
+  if (lacks_space) record_probe("pool.full_shard_relieved");
+  add_departures(source, base_index, 1);
   add_replica(base_index, *target, ReplicaState::kSyncing);
   return true;
+}
+
+void ReplicaPlanner::add_departures(ShardId source, size_t base_index, int64_t count) {
+  ShardLoad& load = get_load(source);
+  load.departing_count += count;
+  load.departing_bytes += count * space_.estimate_replica_bytes(base_index);
 }
 
 void ReplicaPlanner::add_replica(size_t base_index, ShardId shard, ReplicaState state) {
@@ -237,7 +278,7 @@ void ReplicaPlanner::add_replica(size_t base_index, ShardId shard, ReplicaState 
     base.sole_replica_digest.reset();
   }
   release_retained_replicas(map_, base);
-  ++get_load(shard).count;
+  space_.add_replicas(shard, base_index, 1);
 }
 
 }  // namespace symblock

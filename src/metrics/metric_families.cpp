@@ -5,6 +5,7 @@
 
 #include "map/drain_transitions.hpp"
 #include "map/map_health.hpp"
+#include "map/pool_space.hpp"
 #include "map/volume_access.hpp"
 
 namespace symblock {
@@ -155,6 +156,14 @@ void add_cluster_metrics(FamilyBuilder& builder, const ClusterMap& map) {
   builder.add_value("cluster_volumes", "Volumes.", map.volumes->size());
   builder.add_value("cluster_provisioned_bytes", "The sum of the volumes' sizes.",
                     compute_provisioned_bytes(map));
+  builder.add_value("cluster_pool_replicas", "The target number of pool replicas.",
+                    map.settings.pool_replica_count);
+  builder.add_value("cluster_usable_bytes",
+                    "The data that the pool can rebuild after its largest failure domain fails.",
+                    estimate_usable_bytes(map));
+  builder.add_value(
+      "cluster_blocked_rebuild_bytes", "The space that the pool's rebuilds lack.",
+      summary.pool_degraded_count == 0 ? 0 : SpaceForecast(map).count_blocked_bytes());
   builder.add_value("cluster_sessions", "Open host sessions.", map.sessions->size());
   for (const auto& [state, count] :
        {std::pair("all", summary.slice_count), std::pair("syncing", summary.syncing_count),

@@ -11,6 +11,7 @@
 #include "base/units.hpp"
 #include "cache/cache_file.hpp"
 #include "cache/slot_arena.hpp"
+#include "node/preallocation.hpp"
 
 namespace symblock {
 namespace {
@@ -71,9 +72,8 @@ std::vector<ImageRange> list_used_ranges(MutableByteSpan memory, uint32_t shard_
 }
 
 bool is_image_preallocated(const ClusterConfig& config, const ControllerConfig& controller) {
-  const std::string& address = controller.control_endpoint.host;
-  return config.preallocates_cache_images.value_or(!address.starts_with("127.") &&
-                                                   address != "::1");
+  return is_preallocation_enabled(config.preallocates_cache_images,
+                                  controller.control_endpoint.host);
 }
 
 bool is_formatted(ByteSpan memory) { return load_value<uint64_t>(memory.data()) != 0; }

@@ -1,10 +1,13 @@
 #include "node/pool_layout.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <cerrno>
 
 #include "base/byte_string.hpp"
 #include "base/serialization.hpp"
 #include "base/units.hpp"
+#include "node/preallocation.hpp"
 #include "node/storage_lock.hpp"
 #include "node/stored_file.hpp"
 
@@ -43,14 +46,38 @@ Result<void> check_file_system_size(const PoolConfig& pool) {
       format_size(pool.capacity), pool.data_directory.string(), format_size(size));
 }
 
+std::filesystem::path get_shard_path(const PoolConfig& pool, uint32_t shard_index) {
+  return pool.data_directory / fmt::format("shard-{}.pool", shard_index);
+}
+
+uint64_t get_shard_file_size(const PoolConfig& pool) {
+  return pool.capacity / pool.shard_count / kExtentSize * kExtentSize;
+}
+
+// An allocation that fails halfway would leave the file system full.
+Result<void> check_space_for_shard_files(const PoolConfig& pool) {
+  const uint64_t size = get_shard_file_size(pool);
+  uint64_t missing_size = 0;
+  for (uint32_t index = 0; index < pool.shard_count; ++index) {
+    missing_size += size - std::min(size, get_allocated_size(get_shard_path(pool, index)));
+  }
+  return missing_size == 0 ? Result<void>()
+                           : check_available_space(pool.data_directory, missing_size);
+}
+
 }  // namespace
 
-Result<void> check_pool_layout(uint64_t cluster_id, const PoolConfig& pool) {
+Result<void> check_pool_layout(uint64_t cluster_id, const PoolConfig& pool, bool needs_free_space) {
   const PoolLayout configured{cluster_id, pool.capacity, pool.shard_count};
   const auto body = load_stored_file(pool.data_directory, kLayoutFile);
   if (!body) return tl::unexpected(body.error());
   if (!*body) {
     if (auto checked = check_file_system_size(pool); !checked) return checked;
+    if (auto checked = check_space_for_shard_files(pool); !checked && needs_free_space) {
+      return make_error(ENOSPC,
+                        "cannot preallocate the capacity of {}: {}; free space, or lower it",
+                        format_size(pool.capacity), checked.error().message);
+    }
     ByteVector contents(sizeof configured + pool.name.size());
     store_bytes(store_value(contents.data(), configured), as_byte_span(pool.name));
     return save_stored_file(pool.data_directory, kLayoutFile, contents);
@@ -79,12 +106,24 @@ Result<void> save_final_record(const PoolConfig& pool, const SequenceRecord& rec
   return save_stored_file(pool.data_directory, kFinalRecordFile, encode_value(record));
 }
 
+bool should_preallocate(const ClusterConfig& config, const PoolConfig& pool) {
+  return is_preallocation_enabled(config.preallocates_pool_files, pool.control_endpoint.host);
+}
+
+bool preallocate_shard_files(const PoolConfig& pool) {
+  Result<void> result = check_space_for_shard_files(pool);
+  for (uint32_t index = 0; result && index < pool.shard_count; ++index) {
+    result = allocate_file(get_shard_path(pool, index), get_shard_file_size(pool));
+  }
+  if (!result) spdlog::warn("the pool files stay sparse: {}", result.error().message);
+  return result.has_value();
+}
+
 Result<std::unique_ptr<File>> open_shard_file(UringReactor& reactor, const PoolConfig& pool,
                                               uint32_t shard_index) {
-  const std::filesystem::path path =
-      pool.data_directory / fmt::format("shard-{}.pool", shard_index);
-  const uint64_t size = pool.capacity / pool.shard_count / kExtentSize * kExtentSize;
-  return retry_while_locked([&] { return reactor.open_file(path, size); });
+  return retry_while_locked([&] {
+    return reactor.open_file(get_shard_path(pool, shard_index), get_shard_file_size(pool));
+  });
 }
 
 }  // namespace symblock

@@ -14,7 +14,14 @@ namespace symblock {
 // Records the node's name, shard count and capacity at the first start, and refuses other values
 // later: a different set of shard files would make the node a new disk, whose replicas are
 // discarded. The first start also refuses a capacity that exceeds the file system's size.
-Result<void> check_pool_layout(uint64_t cluster_id, const PoolConfig& pool);
+// With `needs_free_space`, a new node must be able to preallocate its files.
+Result<void> check_pool_layout(uint64_t cluster_id, const PoolConfig& pool,
+                               bool needs_free_space = false);
+
+bool should_preallocate(const ClusterConfig& config, const PoolConfig& pool);
+// Returns whether the shards' files have all their disk space. A node with data must be able to
+// start, so a failure is only logged.
+bool preallocate_shard_files(const PoolConfig& pool);
 
 // The sequence numbers at which a process has exited, which need no etcd. The record is empty if no
 // process has stored one. A copy of the directory from before that exit lacks it.

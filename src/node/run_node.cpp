@@ -27,6 +27,7 @@
 #include "node/node_runtime.hpp"
 #include "node/nvme_service.hpp"
 #include "node/pool_layout.hpp"
+#include "node/preallocation.hpp"
 #include "node/process.hpp"
 #include "node/reseed.hpp"
 #include "node/storage_id.hpp"
@@ -216,6 +217,7 @@ Result<void> run_pool_shards(const ClusterConfig& config, const PoolConfig& pool
                              const std::filesystem::path& storage_id_path, NodeRuntime& runtime) {
   const Result<SequenceRecord> final_record = load_final_record(pool);
   if (!final_record) return tl::unexpected(final_record.error());
+  const bool is_preallocated = should_preallocate(config, pool) && preallocate_shard_files(pool);
   std::vector<std::promise<Result<uint64_t>>> disk_ids(pool.shard_count);
   PerThread<PoolShard> shards(runtime.get_shard_threads());
   const auto open_shard = [&](UringReactor& reactor, uint32_t index) {
@@ -224,7 +226,8 @@ Result<void> run_pool_shards(const ClusterConfig& config, const PoolConfig& pool
           reactor, runtime.get_map_store(), runtime.get_control_port(), runtime.get_metrics(index),
           runtime.get_identity(index), std::move(file),
           PoolOptions{.failure_timeout = config.failure_timeout,
-                      .index_cache_bytes = pool.index_cache_size});
+                      .index_cache_bytes = pool.index_cache_size,
+                      .is_file_preallocated = is_preallocated});
       shards[index]->open([&disk_ids, index](Result<uint64_t> disk_id) {
         disk_ids[index].set_value(std::move(disk_id));
       });
@@ -277,7 +280,9 @@ Result<void> serve_pool(const ClusterConfig& config, const PoolConfig& pool,
   const auto created_runtime = NodeRuntime::create(config, pool, NodeRole::kPool);
   if (!created_runtime) return tl::unexpected(created_runtime.error());
   NodeRuntime& runtime = **created_runtime;
-  if (auto checked = check_pool_layout(config.cluster_id, pool); !checked) return checked;
+  if (auto checked = check_pool_layout(config.cluster_id, pool, should_preallocate(config, pool));
+      !checked)
+    return checked;
   const Result<void> served = run_pool_shards(config, pool, storage_id_path, runtime);
   record_pool_exit(pool, runtime);
   return served;
@@ -306,6 +311,7 @@ Result<void> execute_etcd(const ClusterConfig& config, const EtcdConfig& member,
   // etcd inherits the lock, which keeps a second start from replacing a running member.
   const auto lock = lock_data_directory(member.data_directory);
   if (!lock) return tl::unexpected(lock.error());
+  maintain_etcd_reserve(config, member);
   auto command = prepare_etcd_member(config, member, is_bootstrap,
                                      std::bind_front(restore_member_history, std::cref(config)),
                                      std::bind_front(fetch_newest_node_version, std::cref(config)));

@@ -222,7 +222,7 @@ Task<> CatchUp::run_worker(JobQueue& queue) {
       if (!digest) status = PoolStatus::kUnavailable;
     }
     if (status == PoolStatus::kOk) co_await context_.wait_for_sequence_record();
-    if (status == PoolStatus::kNoSpace) cancel_move_if_full(base_index);
+    if (status == PoolStatus::kNoSpace) handle_blocked_copy(base_index);
     if (status != PoolStatus::kOk && status != PoolStatus::kStale) {
       co_await context_.scheduler.wait_for_tick();
     }
@@ -241,13 +241,14 @@ Task<> CatchUp::run_worker(JobQueue& queue) {
   --queue.worker_count;
 }
 
-// Hosts' writes keep filling the target of a move, and would wait once it has no space for them.
-void CatchUp::cancel_move_if_full(uint32_t base_index) {
+void CatchUp::handle_blocked_copy(uint32_t base_index) {
+  if (context_.find_own_replica(base_index) == nullptr) return;
   const BaseSlice& base = context_.get_base(base_index);
-  if (context_.find_own_replica(base_index) != nullptr &&
-      !context_.store.can_grow(kBlocksPerExtent, false) &&
-      is_fully_redundant(context_.get_map(), base) &&
-      !context_.store.get_index().get_replica(base_index).get_extents().empty()) {
+  if (!is_fully_redundant(context_.get_map(), base)) {
+    context_.usage_reporter.record_blocked_copy();
+  } else if (!context_.store.can_grow(kBlocksPerExtent, false) &&
+             !context_.store.get_index().get_replica(base_index).get_extents().empty()) {
+    // Hosts' writes keep filling the target of a move, and would wait once it has no space.
     context_.control.propose(make_move_cancellation_transition({base_index, base.pool_epoch}));
   }
 }

@@ -46,7 +46,7 @@ class CatchUp {
   Task<> discard_obsolete_replicas();
   Task<> drop_lost_extents();
   Task<> run_worker(JobQueue& queue);
-  void cancel_move_if_full(uint32_t base_index);
+  void handle_blocked_copy(uint32_t base_index);
   Task<PoolStatus> catch_up_replica(uint32_t base_index, MapVersion pool_epoch);
   // Returns nothing if the replica must wait for another pool epoch.
   [[nodiscard]] std::optional<std::vector<ShardId>> list_sources(uint32_t base_index) const;

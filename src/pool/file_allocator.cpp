@@ -30,7 +30,11 @@ void FileAllocator::handle_tick(uint64_t reserved_slot_count) {
                                   group_count >= kMinGroupsPerTick &&
                                   slot_count < group_count * kMaxSmallGroupSlotCount &&
                                   segments_.get_allocated_free_count() < kPreallocatedSegmentCount;
-  scheduler_.add_task(should_preallocate ? preallocate_segment() : deallocate_idle_segments());
+  if (should_preallocate) {
+    scheduler_.add_task(preallocate_segment());
+  } else if (idle_time_) {
+    scheduler_.add_task(deallocate_idle_segments());
+  }
 }
 
 bool FileAllocator::can_take_segment() const {
@@ -73,7 +77,7 @@ Task<> FileAllocator::deallocate_idle_segments() {
   has_task_ = true;
   const auto get_idle_cutoff = [this] {
     return scheduler_.get_time() -
-           idle_time_ * (host_activity_.has_requests() ? kBusyIdleTimeFactor : 1);
+           *idle_time_ * (host_activity_.has_requests() ? kBusyIdleTimeFactor : 1);
   };
   while (can_take_segment()) {
     const std::optional<uint32_t> segment = segments_.take_idle_segment(get_idle_cutoff());

@@ -1,5 +1,7 @@
-// Decides which free segments of a shard's sparse file hold disk space.
+// Decides which free segments of a shard's file hold disk space.
 #pragma once
+
+#include <optional>
 
 #include "pool/host_activity.hpp"
 #include "pool/log_writer.hpp"
@@ -8,9 +10,10 @@ namespace symblock::pool {
 
 class FileAllocator {
  public:
-  // A segment that has been free for `idle_time` is returned to the file system.
+  // A segment that has been free for `idle_time` is returned to the file system. Without
+  // `idle_time`, the file keeps its space.
   FileAllocator(File& file, Scheduler& scheduler, SegmentTable& segments, const LogWriter& log,
-                const HostActivity& host_activity, Duration idle_time)
+                const HostActivity& host_activity, std::optional<Duration> idle_time)
       : file_(file),
         scheduler_(scheduler),
         segments_(segments),
@@ -33,7 +36,7 @@ class FileAllocator {
   SegmentTable& segments_;
   const LogWriter& log_;
   const HostActivity& host_activity_;
-  Duration idle_time_;
+  std::optional<Duration> idle_time_;
   Timestamp start_time_ = scheduler_.get_time();
   bool has_task_ = false;
   // At the last tick.

@@ -143,6 +143,7 @@ class PoolShard::Implementation final : public MessageHandler {
         store_.get_index().get_cache().get_block_count_changes());
     context_.reservations.handle_tick();
     context_.space_reporter.handle_tick();
+    context_.usage_reporter.handle_tick();
     file_system_monitor_.handle_tick();
     peers_.handle_tick();
     catch_up_.handle_tick();

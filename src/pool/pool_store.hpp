@@ -136,7 +136,12 @@ class PoolStore {
   IndexSweeper sweeper_;
   LogWriter log_;
   FileAllocator allocator_{
-      background_file_, scheduler_, segments_, log_, host_activity_, 10 * options_.failure_timeout};
+      background_file_,
+      scheduler_,
+      segments_,
+      log_,
+      host_activity_,
+      options_.is_file_preallocated ? std::nullopt : std::optional(10 * options_.failure_timeout)};
 
   bool is_started_ = false;
   bool is_checkpointing_ = false;

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "base/test_hooks.hpp"
+#include "map/pool_space.hpp"
 #include "pool/compare_page.hpp"
 #include "pool/extent_group.hpp"
 #include "pool/pull_plan.hpp"
@@ -462,14 +463,8 @@ class ReplicaPull {
     if (own == nullptr || own->state == ReplicaState::kInSync) return true;
     // Replacing a replica that still exists must not fill the shard, which would fail hosts'
     // writes.
-    const BaseSlice& base = context_.get_base(options_.base_index);
-    const size_t in_sync_count = count_pool_replicas(base, ReplicaState::kInSync);
-    const auto is_replaced = [&](const PoolReplica& replica) {
-      return is_fully_redundant(context_.get_map(), base) ||
-             (!is_active(replica) && !is_partial(replica));
-    };
-    const bool is_replacing = is_partial(*own) && in_sync_count != 0 &&
-                              std::ranges::any_of(base.pool_replicas, is_replaced);
+    const bool is_replacing = is_replacing_existing_replica(
+        context_.get_map(), context_.get_base(options_.base_index), *own);
     const uint64_t expected_count = store_.get_index().get_cache().get_totals().data_block_count +
                                     resources_.pending_block_count + block_count;
     const bool would_fill =

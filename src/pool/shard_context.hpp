@@ -7,6 +7,7 @@
 #include "pool/reservation_table.hpp"
 #include "pool/space_reporter.hpp"
 #include "pool/tombstone_limiter.hpp"
+#include "pool/usage_reporter.hpp"
 #include "wire/messenger.hpp"
 #include "wire/pool_messages.hpp"
 
@@ -44,6 +45,7 @@ struct ShardContext {
   ReservationTable reservations{*this};
   TombstoneLimiter tombstones{*this};
   SpaceReporter space_reporter{*this};
+  UsageReporter usage_reporter{*this};
 
   [[nodiscard]] const ClusterMap& get_map() const { return *messenger.get_map(); }
   [[nodiscard]] ShardId get_shard_id() const { return messenger.get_identity().shard; }

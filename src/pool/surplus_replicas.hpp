@@ -19,6 +19,7 @@ class SurplusReplicas {
   [[nodiscard]] bool has_replicas() const {
     return !partial_indexes_.empty() || permanent_share_ < 1;
   }
+  [[nodiscard]] const std::set<uint32_t>& get_complete_indexes() const { return complete_indexes_; }
   // The blocks of volumes in the partial replicas.
   [[nodiscard]] uint64_t count_partial_blocks() const;
   // Returns how many of the `block_count` blocks of the other replicas balancing will leave.
@@ -27,20 +28,12 @@ class SurplusReplicas {
   }
 
  private:
-  // Whether rebuilds or moves have filled the shard, and balancing has no reason to relieve it.
-  [[nodiscard]] bool is_filled_by_copies() const;
-  void lower_weight_if_filled();
-
   ShardContext& context_;
   // The base slices whose replica is partial, or is dropped and still has blocks.
   std::set<uint32_t> partial_indexes_;
   std::set<uint32_t> dropped_indexes_;   // The dropped ones among them.
   std::set<uint32_t> complete_indexes_;  // Those of the other replicas.
-  double balanced_count_ = 0;
   double permanent_share_ = 1;
-  Timestamp next_check_time_{};
-  bool has_finished_copy_ = false;  // Since the shard became almost full.
-  bool was_filled_ = false;
 };
 
 }  // namespace symblock::pool

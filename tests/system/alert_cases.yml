@@ -57,7 +57,7 @@ tests:
         exp_alerts:
           - exp_labels: {cluster: c, severity: warning}
             exp_annotations:
-              summary: "5 slices lack a mirror or a second pool replica."
+              summary: "5 slices lack a mirror or a pool replica."
 
   - interval: 1m
     input_series:
@@ -290,6 +290,45 @@ tests:
           - exp_labels: {cluster: c, node: p, severity: critical}
             exp_annotations:
               summary: "p is 95% full. Writes fail once it is full."
+
+  - interval: 1m
+    input_series:
+      - series: symblock_cluster_blocked_rebuild_bytes{cluster="c",node="a"}
+        values: 0x9 2097152x30
+    alert_rule_test:
+      - {alertname: SymblockRebuildBlocked, eval_time: 12m}
+      - alertname: SymblockRebuildBlocked
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {cluster: c, severity: critical}
+            exp_annotations:
+              summary: "Redundancy cannot return: the pool nodes lack 2MiB."
+
+  - interval: 1m
+    input_series:
+      - series: symblock_pool_used_bytes{cluster="c",node="p"}
+        values: 60x120 60+1x99 160x60
+      - series: symblock_pool_used_bytes{cluster="c",node="q"}
+        values: 60x300
+      - series: symblock_cluster_usable_bytes{cluster="c",node="a"}
+        values: 100x300
+      - series: symblock_cluster_pool_replicas{cluster="c",node="a"}
+        values: 2x300
+    alert_rule_test:
+      - {alertname: SymblockPoolFillingUp, eval_time: 120m}
+      - alertname: SymblockPoolFillingUp
+        eval_time: 200m
+        exp_alerts:
+          - exp_labels: {cluster: c, severity: warning}
+            exp_annotations:
+              summary: "At this rate, the pool exceeds its usable capacity within a day."
+      - {alertname: SymblockPoolAboveUsableCapacity, eval_time: 200m}
+      - alertname: SymblockPoolAboveUsableCapacity
+        eval_time: 250m
+        exp_alerts:
+          - exp_labels: {cluster: c, severity: warning}
+            exp_annotations:
+              summary: "The pool holds 110% of what it can rebuild after a failure."
 
   - interval: 1m
     input_series:

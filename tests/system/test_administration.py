@@ -79,7 +79,9 @@ def test_used_and_provisioned_bytes(start_cluster):
     cluster.create_volume("large", "1T")
     status = cluster.get_status()
     assert (status["health"], status["provisioned_bytes"]) == ("ok", (1 << 40) + 16 * MIB)
-    assert find_risk(status, "overcommitted")
+    assert status["risks"] == []
+    assert status["overcommitment"] == status["provisioned_bytes"] / status["usable_bytes"]
+    assert "overcommitted" in cluster.run_command("status").stdout
     wait_for_used_bytes(disk=16 * MIB, large=0)
     overwrite_volume(cluster, "disk")
     open_disk(cluster, "disk").trim(5 * MIB, BLOCK_SIZE)

@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from harness import CommandError, wait_until
+from harness import wait_until
 from harness.etcd import wait_for_etcd_member
 from harness.waiting import DEFAULT_TIMEOUT_SECONDS
 from test_full_file_systems import fill_file_system, mount_data_directories
@@ -36,18 +36,20 @@ def test_deleting_a_volume_frees_space(start_cluster, size, timeout_seconds):
             pytest.fail(str(error))
 
 
-@pytest.mark.xfail(reason="a member rewrites files at each start, and has no reserved space",
-                   strict=True, raises=pytest.fail.Exception)
 def test_an_etcd_member_starts_on_a_full_file_system(start_cluster):
     cluster = start_cluster(controllers=2, cache_size="32M", etcd_members=3)
-    with mount_data_directories(cluster, ["etcd-1"]) as [directory]:
+    path = cluster.directory / "cluster.toml"
+    path.write_text("preallocate_etcd_reserve = true\n" + path.read_text())
+    with mount_data_directories(cluster, ["etcd-1"], "1200M") as [directory]:
         cluster.kill_nodes("etcd-1")
         fill_file_system(directory)
         try:
             cluster.start_node("etcd-1")
             wait_for_etcd_member(cluster.directory, "etcd-1")
-        except CommandError as error:
-            assert "no space left" in (cluster.directory / "logs/etcd-1.log").read_text().lower()
-            pytest.fail(str(error))
+            assert not (directory / "reserve").exists()
         finally:
             (directory / "filler").unlink()
+        cluster.kill_nodes("etcd-1")
+        cluster.start_node("etcd-1")
+        wait_for_etcd_member(cluster.directory, "etcd-1")
+        assert (directory / "reserve").exists()

@@ -26,7 +26,7 @@ def cluster(start_cluster):
 
 
 @contextlib.contextmanager
-def mount_data_directories(cluster, node_names):
+def mount_data_directories(cluster, node_names, size="300M"):
     """Moves each node's data_dir to its own tmpfs, and yields their paths."""
     directories = [cluster.directory / name for name in node_names]
     cluster.stop()
@@ -34,7 +34,7 @@ def mount_data_directories(cluster, node_names):
         for directory in directories:
             original = directory.rename(directory.with_suffix(".original"))
             directory.mkdir()
-            run_tool("mount", "-t", "tmpfs", "-o", "size=300M,mode=700", "none", directory)
+            run_tool("mount", "-t", "tmpfs", "-o", f"size={size},mode=700", "none", directory)
             stack.callback(run_tool, "umount", "--lazy", directory)
             run_tool("cp", "-aT", "--sparse=always", original, directory)
         cluster.start()

@@ -147,13 +147,13 @@ def wait_for_placement(cluster):
 def test_unequal_disks_store_nine_tenths_of_the_reported_capacity(define_cluster):
     disks = [(machine, capacity) for machine in "abc" for capacity in ("256M", "1G")]
     cluster = start_cluster_with_disks(define_cluster, disks)
-    usable_bytes = cluster.get_status()["usable_bytes"]
+    storable_bytes = cluster.get_status()["storable_bytes"]
     cluster.create_volume("disk", "16G")
     disk = open_disk(cluster, "disk")
     # Partly written extents are more numerous, so the hash spreads them evenly in every run.
-    # With 33 blocks each, they need all the index pages that usable_bytes subtracts.
+    # With 33 blocks each, they need all the index pages that storable_bytes subtracts.
     payload = os.urandom(33 * BLOCK_SIZE)
-    for extent in range(usable_bytes * 9 // 10 // len(payload)):
+    for extent in range(storable_bytes * 9 // 10 // len(payload)):
         disk.write(payload, extent * MIB)
     disk.handle.flush()
 

@@ -8,7 +8,7 @@
 
 namespace symblock::simulation {
 
-const std::vector<FaultInjector::FaultKind>& FaultInjector::get_fault_kinds() {
+const std::vector<FaultInjector::FaultKind>& FaultInjector::get_common_kinds() {
   using enum Severity;
   using Self = FaultInjector;
   static const std::vector<FaultKind> kinds{
@@ -66,6 +66,12 @@ const std::vector<FaultInjector::FaultKind>& FaultInjector::get_fault_kinds() {
       {"fault.corrupt_cache", kExclusive, 4, &Self::corrupt_cache},
   };
   return kinds;
+}
+
+const std::vector<FaultInjector::FaultKind>& FaultInjector::get_fault_kinds() const {
+  return cluster_.get_environment().options.control.pool_replica_count == kMaxPoolReplicaCount
+             ? get_three_replica_kinds()
+             : get_common_kinds();
 }
 
 FaultInjector::FaultInjector(SimulatedCluster& cluster, RandomWorkload& workload)

@@ -56,7 +56,8 @@ class FaultInjector {
     std::string_view name;
     Undo undo;
   };
-  static const std::vector<FaultKind>& get_fault_kinds();
+  static const std::vector<FaultKind>& get_common_kinds();
+  [[nodiscard]] const std::vector<FaultKind>& get_fault_kinds() const;
 
   // fault_injector.cpp
   Undo inject_fault(const FaultKind& kind);
@@ -105,6 +106,14 @@ class FaultInjector {
   static Undo pause_reactors(const std::vector<std::shared_ptr<SimulatedReactor>>& reactors);
   Undo change_disk_options(const DiskOptions& options);
   void restart_nodes_gradually(std::string_view absent_host = {});
+
+  // three_replica_faults.cpp
+  static const std::vector<FaultKind>& get_three_replica_kinds();
+  Undo crash_two_replicas();
+  Undo change_replica_count();
+  Undo destroy_two_disks();
+  Undo cut_power_and_lose_machine();
+  void require_no_pool_loss(MapVersion loss_version, std::string_view fault_name);
 
   // cache_losses.cpp
   Undo lose_slice_caches();

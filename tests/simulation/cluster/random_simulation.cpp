@@ -92,7 +92,12 @@ ClusterOptions draw_cluster_options(uint64_t seed) {
   options.marks_final_state = seed % 13 != 0;
   options.has_unequal_disks = seed % 7 < 2;
   options.datagrams = draw_datagram_options(random);
-  options.has_snapshots = seed >= kFirstSnapshotSeed;
+  if (seed >= kFirstThreeReplicaSeed) {
+    options.control.pool_replica_count = kMaxPoolReplicaCount;
+    ++options.pool_count;
+    if (options.domain_count != 0) ++options.domain_count;
+  }
+  options.has_snapshots = seed % kFirstThreeReplicaSeed >= kFirstSnapshotSeed;
   if (options.has_snapshots) options.disk_size *= 2;
   if (seed % kFirstSnapshotSeed >= kFirstIsolatedFaultSeed) {
     // Thresholds that follow the noise drain healthy nodes on purpose.

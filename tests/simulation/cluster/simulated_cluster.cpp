@@ -162,8 +162,9 @@ bool SimulatedCluster::is_redundant() const {
   return std::ranges::all_of(nodes_, [&](const auto& node) { return node.is_admitted(*map); }) &&
          std::ranges::all_of(map->get_slices(),
                              [](const Slice& slice) { return slice.mirror.has_value(); }) &&
-         std::ranges::all_of(map->base_slices, [](const auto& base) {
-           return count_pool_replicas(*base, ReplicaState::kInSync) >= 2;
+         std::ranges::all_of(map->base_slices, [&](const auto& base) {
+           return count_pool_replicas(*base, ReplicaState::kInSync) >=
+                  map->settings.pool_replica_count;
          });
 }
 

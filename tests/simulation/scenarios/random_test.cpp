@@ -43,6 +43,13 @@ TEST(Random, SnapshotsKeepThePromises) {
   check_seeds(kFirstSnapshotSeed + kFirstPrefilledPoolSeed, 2);
 }
 
+TEST(Random, ThreePoolReplicasKeepThePromises) {
+  check_seeds(kFirstThreeReplicaSeed, 10);
+  check_seeds(kFirstThreeReplicaSeed + kFirstIsolatedFaultSeed, 2);
+  check_seeds(kFirstThreeReplicaSeed + kFirstShutdownSeed, 2);
+  check_seeds(kFirstThreeReplicaSeed + kFirstSnapshotSeed, 2);
+}
+
 // These failed with earlier protocols: see journal/seed-failures.md. A change of the protocol
 // changes what a seed does, so a pass does not show that the bug is fixed.
 TEST(Random, FormerlyFailingSeedsKeepThePromises) {

@@ -391,7 +391,7 @@ TEST(SpaceReservation, BalancingDoesNotFillANewDisk) {
       Scenario::require(node.get_metrics().front().pool_full_shard_count == 0, "no full shard");
     }
   };
-  expect_need_for_rule("pool.lower_weight", script, options);
+  expect_need_for_rule("pool.report_usage", script, options);
 }
 
 TEST(SpaceReservation, ReplacementsMakeNoAllocationFail) {

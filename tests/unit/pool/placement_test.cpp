@@ -1,7 +1,10 @@
 #include <gtest/gtest.h>
 
+#include "map/failure_domains.hpp"
 #include "map/map_format.hpp"
 #include "map/node_transitions.hpp"
+#include "map/pool_space.hpp"
+#include "map/shutdown_markers.hpp"
 #include "pool_cluster.hpp"
 
 namespace symblock {
@@ -94,8 +97,99 @@ class PoolPlacement : public testing::Test {
     }
   }
 
+  // Each shard of `id` reports that its replicas fill `percent` of its capacity.
+  void report_usage(NodeId id, uint64_t percent) {
+    for (const auto& [shard, count] : count_by_shard(ReplicaState::kInSync)) {
+      if (shard.node != id) continue;
+      const uint64_t bytes = kTebibyte / 100 * percent;
+      const PoolUsage usage{
+          .capacity_bytes = kTebibyte, .used_bytes = bytes, .mean_replica_bytes = bytes / count};
+      ASSERT_TRUE(commit_transition(store, make_usage_transition(shard, usage)));
+    }
+  }
+
+  [[nodiscard]] Result<void> set_replica_count(uint32_t count) {
+    return commit_transition(
+        store, [=](MapEditor& editor) { return set_pool_replica_count(editor, count); });
+  }
+
   MapStore store;
 };
+
+TEST(ReplicatedCapacity, IsLimitedByTheLargestDomains) {
+  const DomainCapacities capacities{{"a", 100}, {"b", 100}, {"c", 10}, {"d", 20}};
+  EXPECT_EQ(compute_replicated_capacity(capacities, 2), 115);
+  EXPECT_EQ(compute_replicated_capacity(capacities, 3), 30);
+  EXPECT_EQ(compute_replicated_capacity({{"a", 100}, {"b", 100}}, 3), 0);
+}
+
+TEST_F(PoolPlacement, UsableBytesExcludeTheLargestDomainAlsoWhileItIsDown) {
+  for (const char* domain : {"a", "a", "b", "c", "d"}) add_node(domain);
+  plan_replicas();
+  const uint64_t usable_bytes = estimate_usable_bytes(*store.get_map());
+  EXPECT_NEAR(usable_bytes, 3 * kTebibyte * 0.93 * 33 / 35, 0.01 * kTebibyte);
+  evict(1);
+  EXPECT_EQ(estimate_usable_bytes(*store.get_map()), usable_bytes);
+}
+
+TEST_F(PoolPlacement, RebuildIsBlockedByTheSpaceThatTheSurvivorsLack) {
+  for (const char* domain : {"a", "b", "c", "d"}) add_node(domain);
+  plan_replicas();
+  for (NodeId id = 1; id <= 4; ++id) report_usage(id, 76);
+  EXPECT_EQ(SpaceForecast(*store.get_map()).count_blocked_bytes(), 0);
+  evict(1);
+  EXPECT_NEAR(SpaceForecast(*store.get_map()).count_blocked_bytes(),
+              (8 * 0.76 - 6 * 0.95) * kTebibyte, 0.02 * kTebibyte);
+  EXPECT_FALSE(plan_replicas());
+  add_node("e");
+  EXPECT_TRUE(plan_replicas());
+  EXPECT_EQ(SpaceForecast(*store.get_map()).count_blocked_bytes(), 0);
+}
+
+TEST_F(PoolPlacement, FullShardPassesReplicasToShardsWithSpace) {
+  for (const char* domain : {"a", "b", "c", "d"}) add_node(domain);
+  plan_replicas();
+  for (NodeId id = 1; id <= 4; ++id) report_usage(id, id == 1 ? 104 : 70);
+  for (int round = 0; round < 10 && plan_replicas(); ++round) finish_copies();
+  EXPECT_FALSE(plan_replicas());
+  const SpaceForecast forecast(*store.get_map());
+  for (const auto& [id, shard] : forecast.get_shards()) {
+    EXPECT_EQ(shard.get_excess_bytes(100), 0);
+  }
+}
+
+TEST_F(PoolPlacement, ThreeReplicasNeedThreeDomains) {
+  for (const char* domain : {"a", "a", "b"}) add_node(domain);
+  plan_replicas();
+  EXPECT_EQ(set_replica_count(3).error().code, EBUSY);
+  add_node("c");
+  EXPECT_EQ(set_replica_count(1).error().code, EINVAL);
+  EXPECT_EQ(set_replica_count(4).error().code, EINVAL);
+  ASSERT_TRUE(set_replica_count(3));
+  EXPECT_EQ(finish_copies(), kBaseSliceCount);
+  EXPECT_TRUE(check_pool_replicas(*store.get_map()));
+}
+
+// A shutdown may have destaged to the two remaining replicas without their confirmation.
+TEST_F(PoolPlacement, AcceptedShutdownMarkerOutdatesTheEvictedReplica) {
+  for (const char* domain : {"a", "b", "c"}) add_node(domain);
+  ASSERT_TRUE(set_replica_count(3));
+  evict(store.get_map()->base_slices[0]->pool_replicas[0].shard.node);
+  ASSERT_TRUE(commit_transition(store, [](MapEditor& editor) {
+    editor.edit_slice(0).may_be_dirty = true;
+    return Result<void>();
+  }));
+  const MapPointer map = store.get_map();
+  ASSERT_TRUE(map->base_slices[0]->has_three_complete_replicas);
+  const auto get_markers = [](uint32_t) {
+    return ShutdownMarkers{
+        {.first_key = 0, .last_key = UINT64_MAX, .version = 1, .replica_count = 2}};
+  };
+  const ShardId shard = map->base_slices[0]->pool_replicas[1].shard;
+  ASSERT_TRUE(commit_transition(store, plan_marker_report(*map, nullptr, shard, get_markers)));
+  EXPECT_FALSE(store.get_map()->base_slices[0]->has_three_complete_replicas);
+  EXPECT_TRUE(store.get_map()->base_slices[0]->pool_replicas[0].is_outdated);
+}
 
 TEST_F(PoolPlacement, SpreadsReplicasOverShardsAndFailureDomains) {
   for (const char* domain : {"a", "a", "b", "b", "c", "c"}) add_node(domain);

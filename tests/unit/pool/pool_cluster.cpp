@@ -90,6 +90,7 @@ void PoolCluster::start_node(NodeId id) {
     SYMBLOCK_CHECK(node.shard->listen(entry.get_endpoint(0)));
     Node admitted = entry;
     admitted.storage_id = *disk_id;
+    if (options_.reports_capacity) admitted.shard_capacity = node.metrics->capacity_bytes;
     admit(admitted);
   });
 }

@@ -20,6 +20,7 @@ struct PoolClusterOptions {
   uint32_t base_slice_count = 2;
   uint64_t capacity = kMinPoolShardCapacity;
   PoolOptions pool{.failure_timeout = std::chrono::milliseconds(50), .index_cache_bytes = 0};
+  bool reports_capacity = false;  // Otherwise placement ignores the replicas' sizes.
 };
 
 // Applies `transition` to the newest map of `store`.

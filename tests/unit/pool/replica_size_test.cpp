@@ -1,6 +1,4 @@
-// Placement counts replicas, whatever their sizes.
-#include <gtest/gtest-spi.h>
-
+// Placement of replicas whose sizes differ.
 #include "map/node_transitions.hpp"
 #include "pool_fixture.hpp"
 
@@ -23,9 +21,8 @@ class ReplicaSize : public PoolFixture {
   }
 };
 
-// Expected to fail: the replacement stays on a shard that cannot hold it, although one is empty.
 TEST_F(ReplicaSize, LargeReplicaIsRebuiltOnAShardThatHasSpace) {
-  start_cluster({.node_count = 5, .base_slice_count = 4});
+  start_cluster({.node_count = 5, .base_slice_count = 4, .reports_capacity = true});
   const MapPointer map = cluster->get_map();
   const NodeId failed_node = map->base_slices[0]->pool_replicas[0].shard.node;
   MapEditor editor(map);
@@ -41,8 +38,7 @@ TEST_F(ReplicaSize, LargeReplicaIsRebuiltOnAShardThatHasSpace) {
   cluster->kill_node(failed_node);
   cluster->evict(failed_node);
   run_for(10s);
-  const bool is_healthy = cluster->is_healthy();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_healthy), "is_healthy");
+  EXPECT_TRUE(cluster->is_healthy());
 }
 
 }  // namespace

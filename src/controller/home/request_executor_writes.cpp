@@ -6,6 +6,7 @@
 #include "base/test_hooks.hpp"
 #include "controller/home/request_executor.hpp"
 #include "controller/home/slice_home.hpp"
+#include "controller/intent/control_blocks.hpp"
 #include "controller/intent/range_pieces.hpp"
 #include "controller/shard_context.hpp"
 
@@ -54,6 +55,11 @@ RequestExecutor::Outcome RequestExecutor::try_write(Request& request) {
     // It may have been applied before its followers arrived, and so does not overwrite them.
     if ((header.flags & kIoLeader) != 0 && is_rule_enabled("refuse_duplicate_leader")) {
       return finish_request(request, IoStatus::kRetry);
+    }
+    // A resumed intent skips its lost parts, and still leaves a completion record.
+    if (has_lost_block(home_.shard.get_map(), request.get_range()) &&
+        is_rule_enabled("fail_duplicate_with_lost_part")) {
+      return finish_request(request, IoStatus::kDataLost);
     }
     return try_duplicate(request);
   }

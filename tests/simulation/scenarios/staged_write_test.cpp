@@ -302,6 +302,34 @@ TEST(ResumedWrite, SendsNoDataOfALostLastPart) {
   run_scenario({}, script, make_staged_write_options());
 }
 
+TEST(ResumedWrite, FailsIfItHasSkippedALostPart) {
+  const auto script = [](Scenario& scenario) {
+    scenario.run_admin_request({.operation = AdminOperation::kPauseBalancer});
+    while (
+        has_copy_on_node(scenario.get_slice(), scenario.get_slice(kNextBlock).mirror->shard.node)) {
+      scenario.use_new_volume(WritePolicy::kWriteBack);
+    }
+    scenario.split_slice();
+    FrameTrap& trap = scenario.add_trap(match_part_frames(PartOperation::kLockAndApply));
+    const RequestPointer write = scenario.submit(0, kWrite, kBlock - 1, kBlocksPerExtent);
+    scenario.wait_for_trap(trap);
+    // The host repeats the write only after another home has finished the intent.
+    const auto reactors = scenario.get_host(0).get_process().get_reactors();
+    for (const auto& reactor : reactors) reactor->set_paused(true);
+    scenario.get_home(kBlock - 1).kill();
+    destroy_caches(scenario, kNextBlock);
+    scenario.start_all();
+    scenario.run_for(2 * kFailureTimeout);
+    scenario.wait_for_redundancy();
+    scenario.run_for(2 * kFailureTimeout);
+    for (const auto& reactor : reactors) reactor->set_paused(false);
+    scenario.wait_for(write, EIO);
+  };
+  EXPECT_EQ(run_script(script, make_staged_write_options(), 1), "");
+  EXPECT_NE(run_script(script, make_staged_write_options(), 1, "fail_duplicate_with_lost_part"),
+            "");
+}
+
 TEST(StagedPart, IsUnlockedIfItsAnchorFailsBeforeTheIntent) {
   const auto script = [](Scenario& scenario) {
     SimulatedNode& home = scenario.get_home();

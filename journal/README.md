@@ -187,6 +187,7 @@
 - [One instant for a group of volumes](snapshot-cut.md)
 - [A snapshot's blocks in the caches, their reads and their space](snapshot-blocks.md)
 - [Stalled disks](stalled-disks.md)
+- [Three pool replicas](three-replicas.md)
 - [Two in-sync replicas differed after a load](write-added-during-a-load.md)
 
 ## Pool space
@@ -197,6 +198,7 @@
 - [A full file system stopped a pool node's slices](full-file-system.md)
 - [A full pool](full-pool.md)
 - [A pool node on a full file system refused to start](hole-in-last-group.md)
+- [Capacity after a failure, and replica sizes in the map](honest-space.md)
 - [Small writes lowered the pool's capacity below its data](index-pages-shrink-capacity.md)
 - [Reserved space that was never released](orphaned-credit.md)
 - [Payloads filled the pool](payload-space.md)

@@ -13,9 +13,10 @@ share, lowers its node's weight in the map by 8% at a time, down to 60%. The pla
 
 **Test.** `SpaceReservation.BalancingDoesNotFillANewDisk`.
 
-**Still open.** A replacement can stay on a shard that cannot hold it. Four of the 1,500 simulator seeds from 3000000000 on
+**Left open then.** A replacement can stay on a shard that cannot hold it. Four of the 1,500 simulator seeds from 3000000000 on
 ended without redundancy that way, with 4 to 16 base slices, so that a shard had only a few replicas. With 128 base
 slices, none of those 1,500 seeds failed. A fix needs the replicas' sizes in the planner, and was not attempted.
 Seed 3000020543 is another case, with 4 base slices on 5 nodes. The replacement's node was full with two replicas, and every other
 candidate had one, so even the lowest weight does not move it.
-`ReplicaSize.LargeReplicaIsRebuiltOnAShardThatHasSpace` is expected to fail.
+
+[Sizes in the map](honest-space.md) have since replaced the lowered weights.

@@ -146,7 +146,8 @@ void add_init_command(CLI::App& root, CommandOptions& client) {
                    {.shard_count = "default: 4",
                     .cache_size = "required for a new cluster",
                     .pool_shard_count = "default: 2",
-                    .pool_capacity = "required for a new cluster"});
+                    .pool_capacity = "required for a new cluster",
+                    .pool_replica_count = "default: 3 with 4 or more failure domains, or else 2"});
   command.callback([options, &client] { run_init(*options, client.is_json); });
 }
 

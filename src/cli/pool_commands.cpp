@@ -2,6 +2,7 @@
 #include "cli/node_commands.hpp"
 #include "management/command_error.hpp"
 #include "management/pool_scrub.hpp"
+#include "management/pool_settings.hpp"
 
 namespace symblock {
 namespace {
@@ -34,6 +35,15 @@ void add_pool_commands(CLI::App& root, CommandOptions& client) {
                        print_scrub(connection, *name, client.is_json);
                      })
       .add_option("NAME", *name, "The pool node (default: all that are up)");
+  const auto replica_count = std::make_shared<uint32_t>();
+  add_client_command(noun, "set",
+                     "Change the number of replicas, which are copied in the background", client,
+                     [replica_count, &client](ClusterConnection& connection) {
+                       set_pool_replicas(connection, *replica_count);
+                       if (client.is_json) print_json({{"pool_replicas", *replica_count}});
+                     })
+      .add_option("--replicas", *replica_count, "Replicas of each block: 2 or 3")
+      ->required();
 }
 
 }  // namespace symblock

@@ -15,6 +15,9 @@ void add_size_options(CLI::App& command, SizeSettings& settings, const SizeOptio
                kMaxThreadCount);
   accept_size(command.add_option("--pool-capacity", settings.pool_capacity,
                                  fmt::format("Capacity per pool node ({})", notes.pool_capacity)));
+  command.add_option(
+      "--pool-replicas", settings.pool_replica_count,
+      fmt::format("Replicas of each block in the pool: 2 or 3 ({})", notes.pool_replica_count));
   command.add_option("--slices", settings.slice_count,
                      "Base slices (default: 4096, and at least 16 per shard)");
 }

@@ -14,6 +14,7 @@ struct SizeOptionNotes {
   std::string_view cache_size;
   std::string_view pool_shard_count;
   std::string_view pool_capacity;
+  std::string_view pool_replica_count = "default: 2";
 };
 
 void add_size_options(CLI::App& command, SizeSettings& settings, const SizeOptionNotes& notes);

@@ -212,6 +212,7 @@ Result<ClusterConfig> load_cluster_config_without_key(const std::filesystem::pat
     reader.require_keys({"cluster_id"});
     reader.read_identifier("cluster_id", config.cluster_id);
     reader.read_integer("slices", config.slice_count);
+    reader.read_integer("pool_replicas", config.pool_replica_count);
     config.is_timeout_adaptive = !reader.has_key("failure_timeout");
     reader.read_duration("failure_timeout", config.failure_timeout);
     reader.read_duration("destage_age", config.max_dirty_age);
@@ -263,6 +264,9 @@ Result<void> save_cluster_config(const ClusterConfig& config, const std::filesys
   insert_entries(table, "pool", config.pools);
   insert_entries(table, "agent", config.agents);
   table.insert("key_file", config.key_path.string());
+  if (config.pool_replica_count != ClusterConfig().pool_replica_count) {
+    table.insert("pool_replicas", int64_t{config.pool_replica_count});
+  }
   if (config.trusts_loopback_nbd) table.insert("trust_loopback_nbd", true);
   if (!config.pins_shards) table.insert("pin_shards", false);
   for (const auto& [key, field] : kPreallocationKeys) {

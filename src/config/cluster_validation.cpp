@@ -63,6 +63,9 @@ class ClusterValidator {
     check_value(check_base_slice_count(config.slice_count).has_value(), "slices",
                 config.slice_count,
                 fmt::format("expected a power of two from 2 to {}", kMaxBaseSliceCount));
+    check_value(config.pool_replica_count >= kMinPoolReplicaCount &&
+                    config.pool_replica_count <= kMaxPoolReplicaCount,
+                "pool_replicas", config.pool_replica_count, "expected 2 or 3");
     check_value(
         config.failure_timeout >= kMinFailureTimeout &&
             config.failure_timeout <= kMaxFailureTimeout,

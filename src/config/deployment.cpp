@@ -8,6 +8,7 @@
 #include <tuple>
 
 #include "base/units.hpp"
+#include "map/cluster_map.hpp"
 
 namespace symblock {
 namespace {
@@ -203,6 +204,12 @@ Result<void> check_machines_agree(const ClusterConfig& config) {
   return {};
 }
 
+size_t count_configured_domains(const ClusterConfig& config) {
+  std::set<std::string_view> domains;
+  for (const PoolConfig& pool : config.pools) domains.insert(pool.failure_domain);
+  return domains.size();
+}
+
 }  // namespace
 
 Result<Machine> parse_machine(std::string_view text) {
@@ -228,6 +235,15 @@ Result<PoolDisk> parse_pool_disk(std::string_view text) {
   });
 }
 
+Result<void> set_initial_replica_count(uint32_t count, ClusterConfig& config) {
+  config.pool_replica_count = count;
+  const size_t domain_count = count_configured_domains(config);
+  // The validation refuses fewer than two domains, and other counts.
+  if (count != kMaxPoolReplicaCount || domain_count >= count) return {};
+  return make_error(EINVAL, "--pool-replicas {}: the pool nodes are in only {} failure domains",
+                    count, domain_count);
+}
+
 Result<void> add_machines(const DeploymentRequest& request, ClusterConfig& config) {
   const bool is_new_cluster = config.etcd_members.empty();
   if (!is_new_cluster && !request.etcd_machines.empty()) {
@@ -237,6 +253,10 @@ Result<void> add_machines(const DeploymentRequest& request, ClusterConfig& confi
   if (!is_new_cluster && request.slice_count) {
     return make_error(EINVAL, "--slices {}: the slice count of an existing cluster is fixed",
                       *request.slice_count);
+  }
+  if (!is_new_cluster && request.pool_replica_count) {
+    return make_error(EINVAL, "--pool-replicas {}: use 'symblock pool set' for an existing cluster",
+                      *request.pool_replica_count);
   }
   // These options would otherwise appear to resize the existing nodes.
   if (!is_new_cluster && request.controller_machines.empty() &&
@@ -255,6 +275,11 @@ Result<void> add_machines(const DeploymentRequest& request, ClusterConfig& confi
   if (is_new_cluster) {
     if (auto added = add_etcd_members(request, config); !added) return added;
     config.slice_count = request.slice_count.value_or(choose_slice_count(config));
+    // Three replicas are rebuilt only with a fourth failure domain.
+    const uint32_t count = request.pool_replica_count.value_or(
+        count_configured_domains(config) > kMaxPoolReplicaCount ? kMaxPoolReplicaCount
+                                                                : kMinPoolReplicaCount);
+    if (auto result = set_initial_replica_count(count, config); !result) return result;
   }
   return validate_cluster_config(config).and_then([&] {
     return check_node_names("etcd", config.etcd_members)

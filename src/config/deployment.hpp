@@ -43,6 +43,9 @@ struct DeploymentRequest : SizeSettings {
 // is a new cluster, which also gets its members and its slice count.
 Result<void> add_machines(const DeploymentRequest& request, ClusterConfig& config);
 
+// Sets the replica count of the new cluster `config`, whose pool nodes must have as many domains.
+Result<void> set_initial_replica_count(uint32_t count, ClusterConfig& config);
+
 // Refuses an edit that the members could not follow without losing their quorum.
 Result<void> check_etcd_change(const std::vector<EtcdConfig>& previous_members,
                                const std::vector<EtcdConfig>& members);

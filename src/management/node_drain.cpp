@@ -40,31 +40,6 @@ uint64_t estimate_stored_bytes(const ClusterStatus& status) {
   return *used_bytes + status.sum_metric(NodeRole::kController, &ShardSample::dirty_bytes);
 }
 
-// A drain that fills the remaining pool nodes would make hosts' writes fail.
-void check_pool_space(const ClusterStatus& status, const std::vector<std::string>& names) {
-  for (const Node* node : status.map->list_up_nodes(NodeRole::kPool)) {
-    if (status.find_metrics(node->id) == nullptr && !node->is_draining &&
-        std::ranges::count(names, node->name) == 0) {
-      throw CommandError(
-          EAGAIN,
-          "pool node {} is unresponsive, so the remaining capacity is unknown; repeat the command "
-          "once it is up or down",
-          node->name);
-    }
-  }
-  const uint32_t replica_count = status.map->settings.pool_replica_count;
-  const uint64_t remaining_capacity = replica_count * status.compute_capacity_bytes(names);
-  const uint64_t used_bytes = replica_count * estimate_stored_bytes(status);
-  if (used_bytes > remaining_capacity / 100 * kMaxPoolPercentAfterDrain) {
-    throw CommandError(
-        ENOSPC,
-        "the pool must store {}, which is more than {}% of the {} that would remain without {}; "
-        "add a pool node first",
-        format_size(used_bytes), kMaxPoolPercentAfterDrain, format_size(remaining_capacity),
-        format_name_list(names));
-  }
-}
-
 // Copies among the nodes of another role are no progress for the drain of `names`.
 uint64_t sum_copy_rates(const ClusterStatus& status, const std::vector<std::string>& names) {
   uint64_t rate = 0;
@@ -84,6 +59,30 @@ void require_nodes(ClusterConnection& connection, const NodeSelection& nodes) {
 }
 
 }  // namespace
+
+void check_pool_space(const ClusterStatus& status, const std::vector<std::string>& names) {
+  for (const Node* node : status.map->list_up_nodes(NodeRole::kPool)) {
+    if (status.find_metrics(node->id) == nullptr && !node->is_draining &&
+        std::ranges::count(names, node->name) == 0) {
+      throw CommandError(
+          EAGAIN,
+          "pool node {} is unresponsive, so the remaining capacity is unknown; repeat the command "
+          "once it is up or down",
+          node->name);
+    }
+  }
+  const uint32_t replica_count = status.map->settings.pool_replica_count;
+  const uint64_t remaining_capacity = replica_count * status.compute_capacity_bytes(names);
+  const uint64_t used_bytes = replica_count * estimate_stored_bytes(status);
+  if (used_bytes > remaining_capacity / 100 * kMaxPoolPercentAfterDrain) {
+    throw CommandError(
+        ENOSPC,
+        "the pool must store {}, which is more than {}% of the {} that {}; "
+        "add a pool node first",
+        format_size(used_bytes), kMaxPoolPercentAfterDrain, format_size(remaining_capacity),
+        names.empty() ? "its nodes have" : "would remain without " + format_name_list(names));
+  }
+}
 
 void drain_nodes(ClusterConnection& connection, const NodeDrain& drain) {
   require_nodes(connection, drain.nodes);

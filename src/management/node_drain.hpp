@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "management/cluster_connection.hpp"
+#include "management/cluster_status.hpp"
 
 namespace symblock {
 
@@ -34,5 +34,9 @@ void start_drains(ClusterConnection& connection, const std::vector<std::string>&
 // Returns once the nodes have no copies, and reports the progress. Throws CommandError if one of
 // them is resumed, or after a minute without progress.
 void wait_for_drains(ClusterConnection& connection, const std::vector<std::string>& names);
+
+// Throws CommandError if the replicas would nearly fill the pool nodes other than `names`, which
+// would make hosts' writes fail.
+void check_pool_space(const ClusterStatus& status, const std::vector<std::string>& names);
 
 }  // namespace symblock

@@ -123,6 +123,7 @@ void NodeRuntime::stop_open_timer() {
 void NodeRuntime::create_control_loop() {
   ControlOptions options{.cluster_id = config_.cluster_id,
                          .base_slice_count = config_.slice_count,
+                         .pool_replica_count = config_.pool_replica_count,
                          .credential = config_.credential,
                          .expected_node_count = static_cast<uint32_t>(config_.controllers.size() +
                                                                       config_.pools.size()),

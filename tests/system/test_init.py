@@ -131,6 +131,14 @@ def test_the_default_slice_count_follows_the_cache_size(deployment, cache_size, 
     assert read_cluster_file(deployment)["slices"] == slice_count
 
 
+@pytest.mark.parametrize("arguments, replica_count", [
+    ((), 2), (("--pool-replicas", 3), 3), (("--pool", "d=10.0.0.4"), 3),
+    (("--pool", "d=10.0.0.4@a"), 2), (("--pool", "d=10.0.0.4", "--pool-replicas", 2), 2)])
+def test_four_failure_domains_get_three_replicas(deployment, arguments, replica_count):
+    run_init(deployment, *SIZES, *MACHINES, *arguments)
+    assert read_cluster_file(deployment).get("pool_replicas", 2) == replica_count
+
+
 def test_each_further_disk_gets_a_pool_node_on_its_machine(deployment):
     run_init(deployment, *SIZES, *MACHINES, "--pool-disk", "a=2G")
     run_init(deployment, "--update", "--pool-disk", "a=4G")

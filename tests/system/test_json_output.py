@@ -65,6 +65,7 @@ COMMAND_LINES = """
     controller remove controller-3
     pool list
     pool scrub
+    pool set --replicas 2
     pool drain pool-3
     pool resume pool-3
     pool drain pool-3

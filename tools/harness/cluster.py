@@ -39,6 +39,7 @@ class ClusterOptions:
     pool_nodes: int | None = 3
     pool_shards: int | None = 1
     pool_capacity: str | None = "1G"
+    pool_replicas: int | None = None
     etcd_members: int | None = 1
     slices: int | None = 128
     destage_age: str | None = None

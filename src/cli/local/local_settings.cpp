@@ -9,6 +9,7 @@
 #include "block/storage_limits.hpp"
 #include "cache/cache_file.hpp"
 #include "cli/local/loopback_ports.hpp"
+#include "config/deployment.hpp"
 #include "management/command_error.hpp"
 #include "node/process.hpp"
 
@@ -114,6 +115,8 @@ ClusterConfig make_local_config(const LocalSettings& settings,
   config.trusts_loopback_nbd = true;
   add_controllers(settings, config);
   add_pools(settings, directory, config);
+  require_success<UsageError>(set_initial_replica_count(
+      settings.pool_replica_count.value_or(kMinPoolReplicaCount), config));
   const uint32_t member_count = settings.etcd_member_count.value_or(kDefaultEtcdMemberCount);
   for (uint32_t number = 1; number <= member_count; ++number) {
     const std::string name = fmt::format("etcd-{}", number);
@@ -157,6 +160,8 @@ void check_settings_match(const LocalSettings& settings, const ClusterConfig& co
   check_setting("--pool-shards", settings.pool_shard_count, pool.shard_count, format_count);
   check_setting("--pool-capacity", settings.pool_capacity, pool.capacity, format_exact_size);
   check_setting("--etcd-members", settings.etcd_member_count, config.etcd_members.size(),
+                format_count);
+  check_setting("--pool-replicas", settings.pool_replica_count, config.pool_replica_count,
                 format_count);
   check_setting("--slices", settings.slice_count, config.slice_count, format_count);
   check_setting("--destage-age", settings.destage_age, config.max_dirty_age, format_duration);

@@ -170,6 +170,9 @@ TEST(ThreeReplicas, OutdatedReplicaDoesNotReviveAnInterruptedWrite) {
     scenario.wait_for_eviction(replicas.second);
     scenario.destroy_node(replicas.third);
     scenario.wait_for_eviction(replicas.third);
+    replicas.first.start();
+    scenario.wait_until("the first replica is admitted",
+                        [&] { return replicas.first.is_admitted(*scenario.get_map()); });
     start_nodes_except(scenario, {});
     scenario.poll_until("the replicas are in sync", [&] {
       return summarize_health(*scenario.get_map()).pool_degraded_count == 0 &&

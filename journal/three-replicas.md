@@ -1,0 +1,63 @@
+# Three pool replicas
+
+**Problem.** All volumes are hashed over all disks, so two destroyed disks in different machines damaged 3,005 of 3,005 volumes in a trial.
+After a power failure, one machine of eight that did not boot kept 57 of 128 slices offline.
+
+`kPoolReplicaCount` meant three things: the placement target, the minimum for a write, and the number of destroyed disks that is a loss.
+Only the first became a setting, `ClusterSettings::pool_replica_count`.
+
+## Options
+
+These were compared by argument. Only the last was built.
+
+| Option | Result |
+|---|---|
+| Raise the constant | Two replicas serve while the third is down. If both are then destroyed, the third would serve old data without a declared loss. |
+| Require three for a write | A cluster of three machines would stop at one failure. |
+| A quorum of two | Reads would need two replicas too, and nothing in the protocol has read repair. |
+| Keep the rules for two, and add a third replica | Safe, but it misses both goals after a power failure. The map learns of the failures one at a time, so the first node to restart is evicted and looks old. Each returning disk is also unverified, and waits for the absent one. |
+| The same, with a confirmation before fewer than three serve | Chosen |
+
+## Rules
+
+**Three stay complete until one confirms.** The eviction of one of three in-sync replicas sets `has_three_complete_replicas`, and homes neither write nor load.
+Only a running in-sync replica ends that, so after a power failure it is still set. Each of the three then has every acknowledged write.
+A loss takes three destroyed disks. A merge may skip down nodes while `down domains + destroyed disks + (1 if any is unverified) < 3`.
+It reuses the confirmation of a sole replica, and costs one map version per eviction. That stall was not measured.
+
+A first design confirmed only when just two replicas took writes, since a replacement restores three at once. But a syncing replacement skips loads,
+so an interrupted write that hosts had seen as absent could return from it and the evicted replica.
+
+**A replica is outdated once two others may serve in sync.** With two replicas it would be dropped at that point. It now stays listed so that its return copies only what it missed.
+It is no merge source, cannot merge, and its destruction does not count. Every other rule then sees the state of two replicas, and the sole-replica rules needed no change.
+Without the mark, it can be chosen to merge, and revives its interrupted write.
+
+**An accepted shutdown marker counts as a confirmation.** A shutdown without etcd destages to unconfirmed replicas, so the third may lack those blocks.
+
+| Rule | Test that fails without it |
+|---|---|
+| `pool.keep_three_complete` | `ThreeReplicas.FirstEvictedReplicaSurvivesTwoDisksThatAPowerFailureDestroyed` |
+| `pool.confirm_two_replicas` | `ThreeReplicas.TwoReplicasTakeNoWriteBeforeTheMapRecordsIt` |
+| `pool.merge_two_of_three` | `ThreeReplicas.AnyMachineCanBeAbsentAfterAPowerFailure` |
+| `pool.unverified_replica_awaits_others` | `ThreeReplicas.OldDiskBesideAnAbsentMachineReturnsNoOldData` |
+| `pool.mark_outdated_replica` | `ThreeReplicas.OutdatedReplicaDoesNotReviveAnInterruptedWrite` |
+| `map.marker_allows_two_replicas` | `PoolPlacement.AcceptedShutdownMarkerOutdatesTheEvictedReplica`, on the map alone |
+
+The history checker did not notice the revived write, because an unacknowledged write may appear later while its session is open. That test compares two reads.
+
+## What is left
+
+- An absent machine that also has a controller still needs `controller remove --accept-data-loss` after a power failure, because nothing shows that its cache is gone.
+  With one of three controllers absent, 85 of 128 slices waited, although the pool had rebuilt itself.
+- Two replicas that have confirmed are like a cluster of two. If a power failure follows before the third is back in sync, an absent one of the two blocks its slices.
+- A power failure with both an absent machine and a destroyed or old disk waits, because the last disk is unverified.
+- Two unrecorded rollbacks beside an absent machine return old data, like two such rollbacks with two replicas.
+- The cost in throughput and FUA latency was not measured.
+
+## Seeds
+
+At the first version, 1,500 seeds ran with three replicas: 900 from the ordinary range, 300 with snapshots, and 100 each with single faults, shutdowns and a prefilled pool. Two failed.
+Seed 9000000010 ends with admitted memory on a controller shard, like the [open failure](seed-failures.md#22400-seeds-of-040) 43000725. It was not traced.
+
+Seed 8000000042 found a wrong answer that does not depend on the replica count. A resumed intent skipped a part whose caches were lost, and left a completion record,
+so the host's retry was acknowledged. A duplicate now fails while a block of its range is lost. Test: `ResumedWrite.FailsIfItHasSkippedALostPart`.

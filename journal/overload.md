@@ -62,13 +62,14 @@ Once hosts emptied their sockets in each batch, datagrams became the cheaper tra
 | From 60 ms | 119 | 190 | 175 |
 | Only from 100 ms or a depth of 7 | 133 | 170 | 174 |
 
-The first stays, because all hosts share a shard. Host-bound, `performance.overload` therefore served only 63% of the peak in its one run, against 121% shard-bound.
-A host could tell its own delay from the shard's, which was not built.
+With the first row, one run of `performance.overload` served 63% of the peak host-bound, and 121% shard-bound, where the drift exceeded the difference.
+A host now ignores both limits while its last datagram reply came from a full batch of its own. That raised the host-bound rate from 121 to 142 k ops/s. Shard-bound,
+it gave 183 against 197, and in a run of 32 s each, 193 against 190. Letting replies over TCP reset that state removed the gain.
 
 ## Stalls at saturation
 
-They remain at 0.4 to 1.7 s. A closed loop keeps nearly all its requests at the slowest shard, and 32,768 take that shard 0.6 s. Its connections get equal
-shares and not equal waits, so their queues probably drift apart like random walks. Serving the oldest request first would bound that, but a light host would then wait behind a heavy one.
+Shard-bound, the longest per second remains at 0.2 to 3.7 s. A closed loop keeps nearly all its requests at the slowest shard, and 32,768 take that shard 0.6 s. Its connections get equal
+shares and not equal waits, so their queues probably drift apart like random walks. The seconds above 2 s were not traced. Serving the oldest request first would bound that, but a light host would then wait behind a heavy one.
 
 ## Slow links
 

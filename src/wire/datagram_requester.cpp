@@ -158,7 +158,8 @@ std::byte* DatagramRequester::try_append_request(ChannelState& channel, size_t b
   link.mean_depth += kDepthSampleWeight * (depth - link.mean_depth);
   const auto index = static_cast<uint8_t>(std::countr_one(link.busy_slots.bits));
   if (!is_small || outstanding_count >= link.credit ||
-      (outstanding_count != 0 && link.mean_depth > kMaxMeanDepth) || index == kDatagramSlotCount) {
+      (outstanding_count != 0 && link.mean_depth > kMaxMeanDepth && !link.has_own_backlog) ||
+      index == kDatagramSlotCount) {
     link.has_stream_output = true;
     return nullptr;
   }
@@ -173,10 +174,10 @@ void DatagramRequester::produce_output() {
   while (DatagramLink* output_link = take_output_link()) {
     auto& link = static_cast<Link&>(*output_link);
     link.unsent_slots.for_each_index([&](uint8_t index) { link.send_times[index] = now; });
-    link.has_stream_output |=
-        timed_count_ + link.unsent_slots.size() > max_timed_count_ ||
-        link.peak_latency == kMaxTimeout ||
-        (link.late_count == kMaxLateCount && is_rule_enabled("datagram.limit_latency"));
+    link.has_stream_output |= timed_count_ + link.unsent_slots.size() > max_timed_count_ ||
+                              link.peak_latency == kMaxTimeout ||
+                              (link.late_count == kMaxLateCount && !link.has_own_backlog &&
+                               is_rule_enabled("datagram.limit_latency"));
     if (const IndexSet slots = send_unsent_frames(link, *link.socket); !slots.empty()) {
       if (link.timed_slots.empty()) timed_links_.push_back(link);
       link.timed_slots.bits |= slots.bits;
@@ -203,6 +204,7 @@ void DatagramRequester::handle_packet(ChannelState* channel, const Packet& packe
   const ByteSpan frame = add_fragment(*link, packet);
   if (frame.empty()) return;
   if (link->credit != 0) link->credit = header.credit;
+  link->has_own_backlog = link->socket != nullptr && link->socket->has_backlog();
   finish_request(*link, header.slot_index);
   deliver_frame(*link, frame, /*is_datagram=*/true);
 }

@@ -46,6 +46,9 @@ class DatagramRequester final : private DatagramEndpoint {
     IndexSet timed_slots;     // Sent as datagrams, and neither answered nor retransmitted.
     uint8_t credit = 0;       // 0 until a probe is answered.
     uint8_t late_count = 0;   // Rises with each late reply, and falls with each other one.
+    // The last datagram reply waited in this loop, so latency and depth say little about the shard.
+    // Datagrams then cost this loop less than TCP (journal/overload.md).
+    bool has_own_backlog = false;
     bool needs_probe = false;
     bool is_reported_as_blocked = false;
     uint8_t probe_round_count = 0;  // Since the search for a working size class began.

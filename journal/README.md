@@ -114,6 +114,7 @@
 - [A light volume beside a heavy one](heavy-volumes.md)
 - [Waiting writes kept a host's memory from its other requests](host-memory-eviction.md)
 - [Long steps of shards and hosts](long-steps.md)
+- [Steps that grew with the cache](steps-of-large-caches.md)
 - [Running out of a local resource](resource-shortages.md)
 - [Credits and the scheduler](scheduler.md)
 - [A waiting record stopped other volumes' writes](waiting-record-holds-space.md)
@@ -145,6 +146,7 @@
 - [The action for a domain conflict left a node that could not start](new-failure-domain-name.md)
 - [Two partners per shard](partner-ring.md)
 - [A balancer that moves only what pays](quiet-balancer.md)
+- [What the slowest requests of a takeover wait for](short-takeover.md)
 - [Slice copies by list, on other threads](slice-copies.md)
 - [Placing homes and mirrors](slice-placement.md)
 - [A takeover stalled writes at the dirty block limit](takeover-at-dirty-limit.md)

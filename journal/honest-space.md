@@ -27,7 +27,7 @@ It still balances by count, which needs no report. Sizes add three rules:
 That replaced the lowering of a node's weight, which took 8% steps, stopped at 60% and lasted until a restart.
 `ReplicaSize.LargeReplicaIsRebuiltOnAShardThatHasSpace` now passes. The planner makes no exchange of two replicas, so a few large ones can still block a rebuild. `status` then says so.
 
-Of 1,500 prefilled seeds from 3002000000, one ended without redundancy before the change. Of the first 300, none did afterward. Those counts are too small to compare.
+Of 1,500 prefilled seeds from 3002000000, one ended without redundancy before the change. Of the first 700, none did afterward. Those counts are too small to compare.
 
 ## The figures
 

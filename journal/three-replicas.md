@@ -56,8 +56,11 @@ The history checker did not notice the revived write, because an unacknowledged 
 
 ## Seeds
 
-At the first version, 1,500 seeds ran with three replicas: 900 from the ordinary range, 300 with snapshots, and 100 each with single faults, shutdowns and a prefilled pool. Two failed.
+Before the two fixes below, 1,900 seeds ran with three replicas: 1,300 from the ordinary range, 300 with snapshots, and 100 each with single faults, shutdowns and a prefilled pool. Three failed.
 Seed 9000000010 ends with admitted memory on a controller shard, like the [open failure](seed-failures.md#22400-seeds-of-040) 43000725. It was not traced.
+
+Seed 8000002189 declared a false loss. While three were complete, a destroyed replacement had counted as one of them. It no longer counts. A shutdown's marker in that state
+therefore stands for one replica only. Test: `PoolPlacement.DestroyedReplacementOfThreeCompleteReplicasDoesNotCount`.
 
 Seed 8000000042 found a wrong answer that does not depend on the replica count. A resumed intent skipped a part whose caches were lost, and left a completion record,
 so the host's retry was acknowledged. A duplicate now fails while a block of its range is lost. Test: `ResumedWrite.FailsIfItHasSkippedALostPart`.

@@ -33,7 +33,11 @@ const PoolReplica& get_node_replica(const BaseSlice& base, NodeId node) {
 }
 
 uint32_t count_destroyed_replicas_with(const BaseSlice& base, NodeId node) {
-  return base.destroyed_replica_count + (is_trusted(get_node_replica(base, node)) ? 1 : 0);
+  const PoolReplica& replica = get_node_replica(base, node);
+  // A replacement of one of three complete replicas has no write that they lack.
+  const bool is_holder =
+      is_trusted(replica) && !(base.has_three_complete_replicas && is_partial(replica));
+  return base.destroyed_replica_count + (is_holder ? 1 : 0);
 }
 
 // Two replicas may serve alone, whatever the target is. A third one then has old data.

@@ -316,10 +316,13 @@ void HomeRequests::append_blocks(uint32_t base_index, const RecordView& record,
 }
 
 void HomeRequests::append_marker(const Write& write) {
+  // Beside three complete replicas, the destruction of a replacement is not counted.
+  const BaseSlice& base = context_.get_base(write.base_index);
+  const size_t replica_count = base.has_three_complete_replicas ? 1 : count_active_replicas(base);
   const Slice& slice = context_.get_map().get_slice(write.request.slice_key);
   context_.store.get_log().append_marker(
-      write.base_index, {slice.first_key, slice.last_key, write.request.marker_version,
-                         count_active_replicas(context_.get_base(write.base_index))});
+      write.base_index,
+      {slice.first_key, slice.last_key, write.request.marker_version, replica_count});
 }
 
 bool HomeRequests::handle_space_check(const RequestOrigin& origin, ByteSpan body) {

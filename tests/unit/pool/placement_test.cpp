@@ -170,6 +170,19 @@ TEST_F(PoolPlacement, ThreeReplicasNeedThreeDomains) {
   EXPECT_TRUE(check_pool_replicas(*store.get_map()));
 }
 
+TEST_F(PoolPlacement, DestroyedReplacementOfThreeCompleteReplicasDoesNotCount) {
+  for (const char* domain : {"a", "b", "c", "d"}) add_node(domain);
+  ASSERT_TRUE(set_replica_count(3));
+  const auto get_node_id = [&](size_t index) {
+    return store.get_map()->base_slices[0]->pool_replicas.at(index).shard.node;
+  };
+  evict(get_node_id(0));
+  for (const size_t index : {3, 1, 1}) restart_node(get_node_id(index), true);
+  EXPECT_EQ(store.get_map()->base_slices[0]->pool_loss_version, 0);
+  restart_node(get_node_id(0), true);
+  EXPECT_NE(store.get_map()->base_slices[0]->pool_loss_version, 0);
+}
+
 // A shutdown may have destaged to the two remaining replicas without their confirmation.
 TEST_F(PoolPlacement, AcceptedShutdownMarkerOutdatesTheEvictedReplica) {
   for (const char* domain : {"a", "b", "c"}) add_node(domain);

@@ -97,7 +97,11 @@ bool HomeRequests::handle_write(const RequestOrigin& origin, ByteSpan body) {
     operation_count += (header.is_deletion() ? 1 : 0) + (header.session_id != 0 ? 1 : 0);
   }
   write.slot_count = estimate_slot_count(write.counts.written_count, operation_count);
-  if (write.is_urgent()) context_.store.get_host_activity().record_urgent_write();
+  if (write.is_urgent()) {
+    context_.store.get_host_activity().record_urgent_write();
+    // Under load it would poll all the time, and delay plain requests (journal/commit-path.md).
+    if ((request->flags & kPoolWriteIsFromBusyShard) == 0) context_.scheduler.expect_input();
+  }
 
   auto& queue = write.is_urgent() ? waiting_urgent_writes_ : waiting_destage_writes_;
   if (queue.empty() && waiting_urgent_writes_.empty() && admit_write(write)) {

@@ -10,10 +10,7 @@ class HostActivity {
   explicit HostActivity(Scheduler& scheduler) : scheduler_(scheduler) {}
 
   void record_read() { last_read_time_ = scheduler_.get_time(); }
-  void record_urgent_write() {
-    last_urgent_write_time_ = scheduler_.get_time();
-    scheduler_.expect_input();
-  }
+  void record_urgent_write() { last_urgent_write_time_ = scheduler_.get_time(); }
 
   [[nodiscard]] bool has_reads() const { return is_recent(last_read_time_); }
   [[nodiscard]] bool has_urgent_writes() const { return is_recent(last_urgent_write_time_); }

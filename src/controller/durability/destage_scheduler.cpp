@@ -16,8 +16,9 @@ constexpr size_t kFlushBatchSize = 64;
 constexpr size_t kMinBatchSize = 16;
 // Longer iterations of the event loop hide larger batches, which save the pool syncs.
 constexpr size_t kBatchBlocksPerRequest = 3;
-// With this many requests per tick, flushes also send only one small batch per iteration.
-constexpr size_t kMinBusyRequestCount = 16;
+// With this many requests per tick, flushes also send only one small batch per iteration. It is
+// more than one host's commits, one at a time.
+constexpr size_t kMinBusyRequestCount = 40;
 // Under pressure, an iteration sends one block per request, and at least this many.
 constexpr size_t kMinPressureBlockCount = 32;
 constexpr double kPressureHysteresis = 0.02;

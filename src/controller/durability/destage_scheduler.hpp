@@ -37,6 +37,7 @@ class DestageScheduler {
   ~DestageScheduler();
 
   [[nodiscard]] bool is_cache_under_pressure() const { return is_under_pressure_; }
+  [[nodiscard]] bool is_shard_busy() const { return is_busy_; }
   // Makes the next run look for homes whose cache or mirror holds too much dirty data.
   void check_pressure() { should_check_pressure_ = should_check_dirty_limit_ = true; }
 

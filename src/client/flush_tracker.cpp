@@ -3,17 +3,26 @@
 #include <algorithm>
 
 #include "base/test_hooks.hpp"
-#include "wire/flush_listing.hpp"
 
 namespace symblock {
 
 void FlushTracker::add_extents(VolumeState& volume, uint64_t offset, uint32_t length) {
   ++write_number_;
-  for (uint64_t index = offset / kExtentSize; index * kExtentSize < offset + length; ++index) {
-    std::erase_if(volume.extents,
-                  [&](const WrittenExtent& extent) { return extent.index == index; });
+  const uint64_t last_block = (offset + length - 1) / kBlockSize;
+  for (uint64_t block = offset / kBlockSize; block <= last_block;) {
+    const uint64_t index = block / kBlocksPerExtent;
+    FlushedRange range{block, std::min(last_block, (index + 1) * kBlocksPerExtent - 1)};
+    block = range.last_block + 1;
+    const auto previous = std::ranges::find(volume.extents, index, [](const WrittenExtent& extent) {
+      return extent.range.first_block / kBlocksPerExtent;
+    });
+    if (previous != volume.extents.end()) {
+      range = {std::min(range.first_block, previous->range.first_block),
+               std::max(range.last_block, previous->range.last_block)};
+      volume.extents.erase(previous);
+    }
     if (volume.extents.size() < kMaxFlushedExtentCount) {
-      volume.extents.push_back({index, write_number_});
+      volume.extents.push_back({range, write_number_});
     } else if (is_rule_enabled("client.flush_unlisted_extents")) {
       volume.extents.clear();
       volume.unlisted_write_number = write_number_;
@@ -32,8 +41,8 @@ FlushScope FlushTracker::start_flush(VolumeId volume_id, Timestamp time, bool is
   const bool is_candidate = !volume.extents.empty() && time >= volume.next_candidate_time;
   if (is_candidate) volume.next_candidate_time = time + candidate_interval_;
   append_value(scope.payload, FlushListingHeader{volume.last_flush.second, is_candidate ? 1U : 0U});
-  for (const WrittenExtent& extent : volume.extents) append_value(scope.payload, extent.index);
-  if (!volume.extents.empty()) scope.last_block = volume.extents.back().index * kBlocksPerExtent;
+  for (const WrittenExtent& extent : volume.extents) append_value(scope.payload, extent.range);
+  if (!volume.extents.empty()) scope.last_block = volume.extents.back().range.last_block;
   return scope;
 }
 

@@ -11,6 +11,7 @@
 #include "base/bytes.hpp"
 #include "base/hash.hpp"
 #include "base/types.hpp"
+#include "wire/flush_listing.hpp"
 
 namespace symblock {
 
@@ -19,7 +20,7 @@ struct FlushScope {
   VolumeId volume_id = 0;
   uint64_t write_number = 0;  // Of the last write that had completed at its submission.
   ByteVector payload;         // See wire/flush_listing.hpp. It is empty in a full flush.
-  uint64_t last_block = 0;    // In the last extent of `payload`, or 0.
+  uint64_t last_block = 0;    // Of the last range in `payload`, or 0.
 };
 
 class FlushTracker {
@@ -41,7 +42,7 @@ class FlushTracker {
 
  private:
   struct WrittenExtent {
-    uint64_t index = 0;
+    FlushedRange range;
     uint64_t write_number = 0;  // Of its last write.
   };
   struct VolumeState {

@@ -10,8 +10,17 @@ namespace symblock {
 
 inline constexpr size_t kMaxFlushedExtentCount = 32;
 
-// Followed by up to kMaxFlushedExtentCount 8-byte indexes of extents. Those hold all writes and
-// trims that have completed in the session, and that none of its completed flushes has covered.
+// Blocks of one extent. The balancer spreads a hot extent, such as a log's, over many homes.
+struct FlushedRange {
+  uint64_t first_block = 0;
+  uint64_t last_block = 0;
+
+  friend bool operator==(const FlushedRange&, const FlushedRange&) = default;
+};
+static_assert(sizeof(FlushedRange) == 16);
+
+// Followed by up to kMaxFlushedExtentCount FlushedRanges. Those hold all writes and trims that have
+// completed in the session, and that none of its completed flushes has covered.
 struct FlushListingHeader {
   // The map version with which the session sent the newest of those flushes.
   MapVersion base_version = 0;

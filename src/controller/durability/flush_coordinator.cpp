@@ -27,12 +27,17 @@ KeyRanges get_first_block_range(VolumeId volume_id) {
 
 std::optional<FlushListing> decode_flush_listing(VolumeId volume_id, ByteSpan payload) {
   const auto header = consume_value<FlushListingHeader>(payload);
-  if (!header || payload.size() > kMaxFlushedExtentCount * sizeof(uint64_t)) return std::nullopt;
+  if (!header || payload.size() > kMaxFlushedExtentCount * sizeof(FlushedRange))
+    return std::nullopt;
   FlushListing listing{header->base_version, header->is_candidate != 0};
-  while (const auto extent = consume_value<uint64_t>(payload)) {
-    if (*extent >= kMaxVolumeSize / kExtentSize) return std::nullopt;
-    const RoutingKey key = get_routing_key(volume_id, *extent * kBlocksPerExtent);
-    listing.ranges.emplace_back(key, key + (kBlocksPerExtent - 1));
+  while (const auto range = consume_value<FlushedRange>(payload)) {
+    const auto [first_block, last_block] = *range;
+    if (first_block > last_block || last_block >= kMaxVolumeSize / kBlockSize ||
+        first_block / kBlocksPerExtent != last_block / kBlocksPerExtent) {
+      return std::nullopt;
+    }
+    const RoutingKey key = get_routing_key(volume_id, first_block);
+    listing.ranges.emplace_back(key, key + (last_block - first_block));
   }
   return payload.empty() ? std::optional(std::move(listing)) : std::nullopt;
 }

@@ -98,18 +98,38 @@ TEST(SoleWriter, FlushAsksOnlyOneHomeAndItsMirror) {
   }
 }
 
-TEST(SoleWriter, MalformedListingIsRejected) {
-  const auto encode_listing = [](const std::vector<uint64_t>& extents, size_t extra_size = 0) {
-    ByteVector payload(sizeof(FlushListingHeader));
-    for (const uint64_t extent : extents) append_value(payload, extent);
-    payload.resize(payload.size() + extra_size);
-    return payload;
+TEST(SoleWriter, FlushOfASplitExtentAsksOnlyTheWrittenSlices) {
+  const auto script = [](Scenario& scenario) {
+    scenario.split_slice();
+    scenario.move_slice(scenario.get_spare_node());
+    commit_until_partial(scenario, 0, 0);
+    FrameTrap& trap = scenario.add_trap(
+        match_frames(MessageType::kShardFlush, {}, scenario.get_home().get_host()));
+    commit_block(scenario, 0, 0);
+    Scenario::require(trap.held_streams.empty(), "no request to the home of the other slice");
+    trap.is_armed = false;
+    scenario.write(0, kBlock);
+    commit_block(scenario, 0, 1);
+    scenario.lose_all_caches();
   };
-  const std::vector<uint64_t> extents(kMaxFlushedExtentCount, kMaxVolumeSize / kExtentSize - 1);
-  EXPECT_EQ(decode_flush_listing(1, encode_listing(extents))->ranges.size(), extents.size());
-  EXPECT_FALSE(decode_flush_listing(1, encode_listing(extents, sizeof(uint64_t))));
-  EXPECT_FALSE(decode_flush_listing(1, encode_listing({extents.front() + 1})));
-  EXPECT_FALSE(decode_flush_listing(1, encode_listing({1}, 1)));
+  run_scenario("flush_destages", script, make_sole_writer_options());
+}
+
+TEST(SoleWriter, MalformedListingIsRejected) {
+  const auto decode_ranges = [](const std::vector<FlushedRange>& ranges, size_t extra_size = 0) {
+    ByteVector payload(sizeof(FlushListingHeader));
+    for (const FlushedRange& range : ranges) append_value(payload, range);
+    payload.resize(payload.size() + extra_size);
+    return decode_flush_listing(1, payload);
+  };
+  constexpr uint64_t kEndBlock = kMaxVolumeSize / kBlockSize;
+  const std::vector<FlushedRange> ranges(kMaxFlushedExtentCount, {kEndBlock - 2, kEndBlock - 1});
+  EXPECT_TRUE(decode_ranges(ranges));
+  EXPECT_FALSE(decode_ranges(ranges, sizeof(FlushedRange)));
+  EXPECT_FALSE(decode_ranges({{kEndBlock, kEndBlock}}));
+  EXPECT_FALSE(decode_ranges({{kBlock, kNextBlock}}));
+  EXPECT_FALSE(decode_ranges({{2, 1}}));
+  EXPECT_FALSE(decode_ranges({{1, 1}}, 1));
   EXPECT_FALSE(decode_flush_listing(1, ByteVector(1)));
 }
 

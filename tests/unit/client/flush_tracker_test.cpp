@@ -22,7 +22,9 @@ class FlushTrackerTest : public testing::Test {
     ByteSpan payload = scope.payload;
     EXPECT_TRUE(consume_value<FlushListingHeader>(payload));
     std::vector<uint64_t> extents;
-    while (const auto extent = consume_value<uint64_t>(payload)) extents.push_back(*extent);
+    while (const auto range = consume_value<FlushedRange>(payload)) {
+      extents.push_back(range->first_block / kBlocksPerExtent);
+    }
     return extents;
   }
 
@@ -50,6 +52,16 @@ TEST_F(FlushTrackerTest, ExtentsStayListedUntilAFlushSucceeds) {
   write_extent(2);
   tracker.finish_flush(scope, 1);
   EXPECT_EQ(list_extents(start_flush()), std::vector<uint64_t>{2});
+}
+
+TEST_F(FlushTrackerTest, RangeSpansTheWrittenBlocksOfItsExtent) {
+  finish_first_flushes();
+  tracker.record_write(kVolumeId, 9 * kBlockSize, kBlockSize + kSectorSize);
+  tracker.record_write(kVolumeId, 4 * kBlockSize + kSectorSize, kSectorSize);
+  tracker.record_write(kVolumeId, 6 * kBlockSize, kBlockSize);
+  const ByteVector payload = start_flush().payload;
+  ASSERT_EQ(payload.size(), sizeof(FlushListingHeader) + sizeof(FlushedRange));
+  EXPECT_EQ(load_value<FlushedRange>(&payload[sizeof(FlushListingHeader)]), (FlushedRange{4, 10}));
 }
 
 TEST_F(FlushTrackerTest, FlushesAreFullUntilOneCoversTheUnlistedExtents) {

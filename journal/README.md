@@ -48,6 +48,8 @@
 - [Destage, eviction and garbage collection under sustained load](destage.md)
 - [Dirty marks, and hosts after a loss](dirty-marks.md)
 - [The latency of FUA writes and flushes](durable-latency.md)
+- [The path of a commit, and flushes beside plain requests](commit-path.md)
+- [A flush that does not ask every shard](sole-writers.md)
 - [Flushes made a takeover collapse](flush-collapse.md)
 - [Destage on flush, or a journal](flush-journal.md)
 - [Flush, FUA and the order of commits](flush.md)

@@ -23,7 +23,7 @@ writes that its successor has cached. One barrier per link does that for all its
 
 Not built: letting a volume's only writer name its ranges. A client can know that it is the only writer
 only if homes refuse to cache another's writes until that client has been told, which needs a second
-two-step map change per volume.
+two-step map change per volume. It was [built later](sole-writers.md).
 
 ## Finding a volume's dirty blocks
 

@@ -22,9 +22,9 @@ Eight cores of a machine that was compiling were useless for this, with a p99 of
 | One survivor's input, before it reads the request | 30 to 185 | In most faults, and longest on TCP, where connections take turns |
 | The same queue again, for a held write's challenge and confirmation | 25 to 160 | A backlog makes evidence old, so more writes conflict. An "in sync" or a swap can add a third turn. |
 | A host thread, before it reads the reply | 30 to 150 | With 28 polling threads. Host threads waited for a CPU for up to 237 of 300 ms. |
-| The pool's disk, for a write-through | 100 to 390 | In 3 of the first 22 faults, and at least 7 of the next 30. The median pool write then took 60 to 270 ms instead of 3 to 14. |
+| The pool's disk, for a write-through | 100 to 390 | In 3 of the first 22 faults, and 8 of the next 30. The median pool write then took 60 to 270 ms instead of 3 to 14. |
 
-The busiest survivor received 1.05 to 1.75 times the mean from 100 to 200 ms after the fault, against 1.02 to 1.15 before it. The fault with 1.05 had the shortest stall of its series, 88 ms.
+With `vireo`, the busiest survivor received 1.05 to 1.75 times the mean from 100 to 200 ms after the fault, against 1.02 to 1.15 before it. The fault with 1.05 had the shortest stall of its series, 88 ms.
 So the stall is mostly one shard's backlog. Listing, comparing and publishing copied blocks took about 3% of the shards' time, or 1.1 µs per block.
 
 ## First series

@@ -34,6 +34,10 @@ Link-time optimization showed no consistent gain, and stays off.
 **Checksums.** The omitted bytes are those that a frame's checksum on TCP omits too, and the receiver verifies each block's own CRC32C. So the same damage is detected.
 Only the reaction differs: a damaged block is refused, as on TCP, instead of counting as a lost packet. A segment has up to two pieces of blocks, and its header names both.
 
+An independent test showed that the reaction matters. TCP had repeated a lost packet, but a refused request was sent as a datagram again. On a path that cleared one byte of every large
+datagram, and so passed the probes' zeros, no 4 KiB write completed in 15 s, and in the simulator a mirror closed its connection 210 times in 400 writes. Both now
+[pause their datagrams](../docs/wire-format.md#segments). On that path, 8,387 writes and reads then took 5 s, the slowest pair 29 ms, against 8,556 without damage.
+
 About half of the samples in ISA-L's function were in its entry and its tail, not in its main loop. It is unrolled to 9 KiB, and a shard calls it several times per message for 20 to 128 bytes.
 Other sizes still use it, and so do blocks on processors with AVX-512.
 

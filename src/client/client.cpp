@@ -285,6 +285,7 @@ class Client::Implementation final : private RouterHandler, private CompletionHa
         ++operation.damaged_reply_count == kMaxDamagedReplyCount) {
       return finish_operation(operation, EIO);
     }
+    router_.pause_datagrams();
     router_.retry(operation);
   }
 

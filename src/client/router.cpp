@@ -236,9 +236,12 @@ void Router::send_operation(Link& link, Flow& flow, bool has_reservation) {
   add_evidence(operation, header);
   Channel& channel = link.get_or_connect(messenger_);
   if (needs_reservation) return channel.send(MessageType::kIoRequest, header);
-  std::byte* body = channel.append_request(sizeof header + get_request_payload_size(operation),
-                                           sizeof(IoReply) + get_reply_payload_size(operation),
-                                           link.outstanding_count - 1);
+  const size_t body_size = sizeof header + get_request_payload_size(operation);
+  std::byte* body =
+      tick_ < datagram_pause_end_tick_
+          ? channel.append_frame(MessageType::kIoRequest, body_size)
+          : channel.append_request(body_size, sizeof(IoReply) + get_reply_payload_size(operation),
+                                   link.outstanding_count - 1);
   encode_request_payload(operation, channel, store_value(body, header));
 }
 

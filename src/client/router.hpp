@@ -48,6 +48,9 @@ class Router final : private MessageHandler {
   void dispatch(ClientOperation& operation);
   // Dispatches at once if the map has changed since the last attempt, otherwise after a back-off.
   void retry(ClientOperation& operation);
+  // Sends all requests over TCP for a while. Call it after a block was damaged in transit, because
+  // a path may damage every datagram with that block, and its probes have only zeros.
+  void pause_datagrams();
   void connect_all();
   [[nodiscard]] bool has_unanswered_pings() const;
 
@@ -205,6 +208,7 @@ class Router final : private MessageHandler {
   tsl::robin_map<uint64_t, Link*, IntegerHash> links_by_shard_;
   ShardTimes shard_times_;            // From all replies and challenges.
   MapVersion reply_map_version_ = 0;  // The highest of those replies.
+  uint64_t datagram_pause_end_tick_ = 0;
   std::unique_ptr<Registration> timer_;
   HotRangeTable hot_ranges_{IntegerHash()(session_id_)};
 

@@ -21,6 +21,8 @@ constexpr uint64_t kFlowSweepTickCount = 512;
 constexpr uint64_t kForwardingTimeoutFactor = 4;
 // A new connection for the map is opened once per silence timeout, or this many times less often.
 constexpr uint64_t kSlowMapPollFactor = 16;
+// Exceeds the longest back-off of a retry.
+constexpr uint64_t kDatagramPauseTickCount = 64;
 
 // Returns 1, 2, 4, 8 and then 16 for a `count` of 1, 2, 3, 4 and more.
 uint64_t get_backoff_factor(uint32_t count) {
@@ -51,6 +53,12 @@ void Router::retry(ClientOperation& operation) {
   if (map_->version > operation.sent_map_version) return route_operation(operation);
   record_probe("client.retry_after_backoff");
   defer(operation, get_backoff_factor(operation.attempt_count));
+}
+
+void Router::pause_datagrams() {
+  if (is_rule_enabled("client.pause_datagrams_after_damage")) {
+    datagram_pause_end_tick_ = tick_ + kDatagramPauseTickCount;
+  }
 }
 
 void Router::defer(ClientOperation& operation, uint64_t delay_ticks) {

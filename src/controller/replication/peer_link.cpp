@@ -1,5 +1,6 @@
 #include "controller/replication/peer_link.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/test_hooks.hpp"
@@ -7,6 +8,14 @@
 #include "controller/shard_context.hpp"
 
 namespace symblock {
+namespace {
+
+// A connection that ends within kMinSegmentTime of enabling segments pauses them on the next one.
+constexpr Duration kMinSegmentTime = std::chrono::seconds(2);
+constexpr Duration kMinSegmentPause = std::chrono::milliseconds(250);
+constexpr Duration kMaxSegmentPause = std::chrono::seconds(64);
+
+}  // namespace
 
 PeerLink::PeerLink(ShardContext& context, ShardId shard)
     : Link(context.messenger, shard), context_(context) {}
@@ -44,7 +53,11 @@ void PeerLink::request_barrier() {
 void PeerLink::flush_barrier() {
   is_barrier_requested_ = false;
   if (Channel* channel = get_channel()) {
-    channel->enable_segments();
+    if (!segment_start_time_ && channel->is_established() &&
+        context_.reactor.get_time() >= segment_pause_end_time_) {
+      segment_start_time_ = context_.reactor.get_time();
+    }
+    if (segment_start_time_) channel->enable_segments();
     channel->send(MessageType::kMirrorBarrier, MirrorBarrier{++sent_barrier_number_});
     sampler.record_request(LinkRequestKind::kMirror, sent_barrier_number_);
   }
@@ -157,7 +170,19 @@ void PeerLink::handle_io_reply(const IoReply& reply, ByteSpan body) {
   entry.mapped().callback(reply, body);
 }
 
+// A mirror closes the connection after a damaged block, and a path may damage only datagrams.
+void PeerLink::pause_segments() {
+  if (!segment_start_time_) return;
+  const Timestamp now = context_.reactor.get_time();
+  const bool is_early = now - *std::exchange(segment_start_time_, std::nullopt) < kMinSegmentTime;
+  segment_pause_ = is_early && is_rule_enabled("pause_segments_after_close")
+                       ? std::clamp(4 * segment_pause_, kMinSegmentPause, kMaxSegmentPause)
+                       : Duration::zero();
+  segment_pause_end_time_ = now + segment_pause_;
+}
+
 void PeerLink::handle_disconnect() {
+  pause_segments();
   while (!waiters_.empty()) pop_waiter();
   acknowledged_barrier_number_ = sent_barrier_number_;
   run_barrier_callbacks(UINT64_MAX, IoStatus::kRetry);

@@ -6,6 +6,7 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <optional>
 
 #include "controller/replication/link.hpp"
 #include "controller/replication/peer_messages.hpp"
@@ -90,6 +91,7 @@ class PeerLink final : public Link {
   void handle_ack(const MirrorAck& ack);
   void handle_io_reply(const IoReply& reply, ByteSpan body);
   void relay_challenge(const WriteChallenge& challenge);
+  void pause_segments();
   Waiter pop_waiter();
   void run_barrier_callbacks(uint64_t barrier_number, IoStatus status);
 
@@ -110,6 +112,9 @@ class PeerLink final : public Link {
   std::map<uint64_t, PendingRequest> requests_;
   uint64_t next_tag_ = 1;
   size_t request_bytes_ = 0;
+  std::optional<Timestamp> segment_start_time_;  // When this connection enabled segments.
+  Duration segment_pause_{};
+  Timestamp segment_pause_end_time_{};
 };
 
 }  // namespace symblock

@@ -1,6 +1,7 @@
 // Faults that affect only a channel's datagrams, or only its connection.
 #include <gtest/gtest.h>
 
+#include "base/test_hooks.hpp"
 #include "simulation/scenarios/scenario.hpp"
 
 namespace symblock::simulation {
@@ -66,6 +67,50 @@ TEST(Datagrams, MirrorLinkChangesToTheConnectionWithoutAnEviction) {
     scenario.finish_scenario();
   };
   run_scenario({}, script, make_datagram_options());
+}
+
+// Clears 8 bytes of the block in each large datagram. Probes have only zeros, and so pass.
+void damage_datagram_blocks(Scenario& scenario) {
+  DatagramNetwork& network = scenario.get_network().get_datagrams();
+  network.set_filter([&network](Datagram datagram) {
+    if (datagram.bytes.size() < kBlockSize) return true;
+    store_value(&datagram.bytes[datagram.bytes.size() - 1024], uint64_t{0});
+    network.inject_datagram(datagram);
+    return false;
+  });
+}
+
+TEST(Datagrams, RequestsCompleteIfEveryBlockInADatagramIsDamaged) {
+  for (const RequestType type : {kWrite, kRead}) {
+    const auto script = [type](Scenario& scenario) {
+      require_datagram_path(scenario);
+      damage_datagram_blocks(scenario);
+      scenario.wait_for(scenario.submit(0, type));
+      scenario.finish_scenario();
+    };
+    run_scenario("client.pause_datagrams_after_damage", script, make_datagram_options(),
+                 RuleKind::kLiveness);
+  }
+}
+
+TEST(Datagrams, MirrorLinkAvoidsSegmentsIfTheirBlocksAreDamaged) {
+  const auto script = [](Scenario& scenario) {
+    require_datagram_path(scenario);
+    const MapVersion epoch = scenario.get_slice().epoch;
+    damage_datagram_blocks(scenario);
+    for (int count = 0; count < 400; ++count) {
+      scenario.write(0);
+      scenario.run_for(kShortDelay);
+    }
+    // The two shards share the connection, and each may enable segments after each of 4 pauses.
+    const uint64_t damaged_count = test_hooks.probe_counts["mirror.damaged_record"];
+    Scenario::require(damaged_count != 0 && damaged_count <= 8, "1 to 8 damaged records");
+    Scenario::require(scenario.get_slice().epoch == epoch, "no takeover");
+    scenario.finish_scenario();
+  };
+  run_scenario({}, script, make_datagram_options());
+  EXPECT_EQ(run_script(script, make_datagram_options(), 1, "pause_segments_after_close"),
+            "script: expected 1 to 8 damaged records");
 }
 
 TEST(Datagrams, RepliesDoNotHideAConnectionThatHasStopped) {

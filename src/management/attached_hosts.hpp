@@ -1,4 +1,4 @@
-// Finds the hosts that have reported volumes as open.
+// Finds the hosts that have reported volumes as open, or have them as NVMe namespaces.
 #pragma once
 
 #include <map>

@@ -46,8 +46,14 @@ Result<void> check_volumes_detached(ClusterConnection& connection,
                           fmt::join(hosts->second, ", "));
       }
       if (!usage.attached_hosts.contains(volume->id)) continue;
-      return make_error(EBUSY, "volume '{}' is attached by {}", volume->name,
-                        fmt::join(usage.attached_hosts.at(volume->id), ", "));
+      const auto& names = usage.attached_hosts.at(volume->id);
+      const bool has_nvme_host = std::ranges::any_of(names, [&](const std::string& name) {
+        const Host* host = map->find_host(name);
+        return host != nullptr && !host->nvme.nqn.empty();
+      });
+      return make_error(
+          EBUSY, "volume '{}' is attached by {}{}", volume->name, fmt::join(names, ", "),
+          has_nvme_host ? " (a host with an NQN counts until 'symblock host revoke')" : "");
     }
     return usage.report_completeness.and_then(
         [&] { return check_library_reports(*map, usage.library_ids, volumes); });

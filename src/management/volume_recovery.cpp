@@ -107,8 +107,8 @@ Result<void> check_detachment(const ClusterMap& map, const HostReports& reports)
       EBUSY,
       "no loss was accepted, because these hosts have stayed attached since before it:\n{}"
       "Unmount and disconnect the volumes there, or run 'symblock host fence', and repeat the "
-      "command. If none of their clients reconnects by itself, you can add --ignore-attached "
-      "instead.",
+      "command. A host with an NQN counts as attached until it is fenced or its grant is revoked. "
+      "If none of their clients reconnects by itself, you can add --ignore-attached instead.",
       lines);
 }
 

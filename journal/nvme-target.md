@@ -30,7 +30,7 @@ Linux without native multipath, which never reads the ANA log, would get only on
 | Whose memory | An association's; a host's for one volume | The host's. While a slice is offline, Linux resets its path every 30 s, and each association would leave its own limit's worth behind. |
 | A Connect that may work later | With or without Do Not Retry | Without, because Linux 6.12 would delete the path. An evicted controller's map may be old, so it refuses nobody for good. |
 | When to wait for the host's session | At Connect; when it enables the controller | The latter, which follows authentication. So a stranger causes no map change. |
-| What the map records | An attachment per connection, as for NBD; a namespace ID per grant | The ID. A reconnection then needs no etcd and leaves no mark. One function replaces every outdated ID after each admin request, by comparing versions. The guards use the reports of open volumes. |
+| What the map records | An attachment per connection, as for NBD; a namespace ID per grant | The ID. A reconnection then needs no etcd and leaves no mark. One function replaces every outdated ID after each admin request, by comparing versions. The guards count the ID as an attachment. |
 | The counter of namespace IDs | Per host; per cluster | Per cluster. A host that is deleted and created again would otherwise get its old IDs for other volumes. |
 | Controller IDs | Blocks of 256 on demand; one block of 1,024 | One block, chosen at the node's admission, which needs no request of its own. That limits NVMe to 63 controllers. |
 | A range beyond the volume | Refuse it; fetch the map first | Fetch. The host may have learned of a resize through another path. |
@@ -44,6 +44,22 @@ Linux without native multipath, which never reads the ANA log, would get only on
 - **Closing the connection refuses a host quickly.** While Linux connects, it notices a close only when a command times out. One refused `nvme connect` took 3 minutes. The target now answers with a status.
 - **A limit on connections without a Connect command protects the target.** It let one client keep every host out. The address with the most now loses its oldest.
 - **A multiplicative hash orders the controllers.** 100 hosts started with only 14 of 20 controllers. It is now XXH3.
+
+## A device outlasts its associations
+
+At first an association counted as the user of a volume. An independent test showed three consequences: a flush that was repeated after a reconnection
+succeeded although a write was damaged in every cache, `recover` missed a host that had reconnected after the loss, and deletions missed a host without a path.
+Now the namespace ID is the user, from the map version that assigned it.
+
+| When a damaged write stops failing flushes | Verdict |
+|---|---|
+| Never: each new association fails one | Every restart of a controller would make a file system read-only again. |
+| After the next probe | The probe uses the admin queue, and says nothing about a response on an I/O queue. |
+| When the host reuses the command's ID | Linux may never do so. |
+| After 128 more commands on that queue, the advertised limit of outstanding ones | Chosen. The map records it, so it holds for all paths and through restarts. |
+
+The same test found that a queue's limit on reads was shared by its volumes, so 4 MiB that waited for the pool stopped the others. The limit is now per volume, and a
+completed read keeps its buffer until the output has space.
 
 ## Speed
 
@@ -67,5 +83,4 @@ The fuzz target, with I/O, challenges and authentication, ran about 38,000 input
 ## Not done
 
 Reservations, TLS, discovery on port 8009, and a target in the agent. Each host's session has its own connections to the shards, so requests of different hosts are not batched.
-The balancer does not count a gateway's load. A flush fails once per association for a write that was damaged in every cache, so a host whose only path ended
-before that reply misses the error.
+The balancer does not count a gateway's load.

@@ -112,6 +112,8 @@ enum class AdminOperation : uint8_t {
   kUnfenceHost = 52,
   kGrantVolumes = 53,   // names, grant_mode. All or none.
   kRevokeVolumes = 54,  // names. All or none.
+  // ids (an NVMe namespace ID and a Volume::damage_version). A gateway sends it.
+  kRecordDamageReport = 55,
 
   kUpdateAttachments = 80,  // ids (one session), attachments.
   kDetachClients = 81,      // ids of the attachments to erase. names are for the audit log.

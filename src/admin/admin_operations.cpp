@@ -47,6 +47,7 @@ AdminOperationTraits get_operation_traits(AdminOperation operation) {
     case kUnfenceHost:         return {"host unfence", kAdministrator, kUnfenced, kFetchedMap};
     case kGrantVolumes:        return {"host grant", kAdministrator, kAwaited, kFetchedMap};
     case kRevokeVolumes:       return {"host revoke", kAdministrator, kAwaited, kUnchecked};
+    case kRecordDamageReport:  return {"", kAdministrator, kUnfenced, kUnchecked};
     case kUpdateAttachments:   return {"", kAnyHost, kUnfenced, kUnchecked};
     case kDetachClients:       return {"volume detach", kAdministrator, kUnfenced, kUnchecked};
     case kPinVolume:           return {"volume attach", kAnyHost, kUnfenced, kUnchecked};

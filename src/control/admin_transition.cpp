@@ -273,6 +273,12 @@ Result<void> execute_operation(MapEditor& editor, const AdminEnvelope& envelope,
                            request.includes_snapshots);
     case AdminOperation::kRevokeVolumes:
       return revoke_volumes(editor, request.host_name, request.names);
+    case AdminOperation::kRecordDamageReport:
+      if (request.ids.size() != 2) {
+        return make_error(EINVAL, "a damage report needs 2 IDs, not {}", request.ids.size());
+      }
+      record_damage_report(editor, request.host_name, request.ids.front(), request.ids.back());
+      return {};
     case AdminOperation::kUpdateAttachments:
       return execute_attachment_update(editor, request);
     case AdminOperation::kDetachClients:

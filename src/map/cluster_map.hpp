@@ -348,6 +348,8 @@ struct Grant {
   // Only if the host has an NQN: the NVMe namespace ID, and the map version that assigned it.
   uint32_t namespace_id = 0;
   MapVersion namespace_version = 0;
+  // The Volume::damage_version for which the NVMe host has received a flush's error, or 0.
+  MapVersion reported_damage_version = 0;
 
   // Whether a handle or an NBD connection that was opened at `open_version` may write.
   [[nodiscard]] bool allows_writes(MapVersion open_version) const {

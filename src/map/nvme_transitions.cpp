@@ -93,4 +93,16 @@ void assign_namespace_ids(MapEditor& editor) {
   }
 }
 
+void record_damage_report(MapEditor& editor, std::string_view host_name, uint64_t namespace_id,
+                          uint64_t damage_version) {
+  const ClusterMap& map = editor.get_map();
+  const Host* known = map.find_host(host_name);
+  if (known == nullptr || damage_version >= map.version) return;
+  Host host = *known;
+  const auto grant = std::ranges::find(host.grants, namespace_id, &Grant::namespace_id);
+  if (grant == host.grants.end() || grant->reported_damage_version >= damage_version) return;
+  grant->reported_damage_version = static_cast<MapVersion>(damage_version);
+  editor.put_host(host);
+}
+
 }  // namespace symblock

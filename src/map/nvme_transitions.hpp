@@ -32,4 +32,9 @@ uint16_t choose_nvme_lease(const ClusterMap& map, const Node& node);
 // access. It is also replaced once the volume's data has been rolled back.
 void assign_namespace_ids(MapEditor& editor);
 
+// Records that a flush's error for `damage_version` has reached the host. It does nothing if the
+// host no longer has that namespace.
+void record_damage_report(MapEditor& editor, std::string_view host_name, uint64_t namespace_id,
+                          uint64_t damage_version);
+
 }  // namespace symblock

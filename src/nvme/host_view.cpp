@@ -51,7 +51,9 @@ Result<HostView> make_host_view(const ClusterMap& map, const Node& node,
   for (const Grant& grant : host.grants | std::views::take(kMaxNamespaceCount)) {
     const Volume* volume = map.find_volume(grant.volume_id);
     if (volume == nullptr || grant.namespace_id == 0) continue;
-    view.namespaces[grant.namespace_id] = {volume->id, volume->size, grant.is_writable};
+    view.namespaces[grant.namespace_id] = {
+        volume->id, volume->size, grant.is_writable,
+        std::max(grant.namespace_version, grant.reported_damage_version)};
   }
   return view;
 }

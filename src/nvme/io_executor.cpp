@@ -30,8 +30,8 @@ IoExecutor::IoExecutor(ClusterAccess& cluster, HostMemory& memory, WaitingList& 
       metrics_(metrics),
       callbacks_(std::move(callbacks)),
       writer_(client_, *this),
+      namespaces_(view.namespaces),
       output_account_{.host_budget = &memory.budget} {
-  update_view(view);
   client_.connect_all();
   // The host has no I/O queue yet, so it can abandon a write only after this moment.
   start_probe();
@@ -43,22 +43,13 @@ IoExecutor::~IoExecutor() {
   while (!requests_.empty()) release_request(requests_.front());
 }
 
-void IoExecutor::update_view(const HostView& view) {
-  std::erase_if(namespaces_, [&](const auto& old) { return !view.namespaces.contains(old.first); });
-  for (const auto& [id, entry] : view.namespaces) {
-    OpenNamespace& open_namespace = namespaces_[id];
-    open_namespace.entry = entry;
-    if (open_namespace.open_volume != nullptr) continue;
-    open_namespace.open_version = view.map_version;
-    open_namespace.open_volume =
-        cluster_.get_open_volume_reporter().add_open_volume(entry.volume_id, view.map_version);
-  }
-}
-
 void IoExecutor::handle_command(Queue& queue, const Command& command, ByteSpan data) {
-  get_state(queue).queue = &queue;
+  QueueState& state = get_state(queue);
+  state.queue = &queue;
+  ++state.command_count;
+  confirm_damage_reports(state);
   const auto found = namespaces_.find(command.namespace_id);
-  const Namespace* entry = found != namespaces_.end() ? &found->second.entry : nullptr;
+  const Namespace* entry = found != namespaces_.end() ? &found->second : nullptr;
   if (const uint16_t status = check_io_command(command, entry)) {
     return queue.send_response(command.id, make_permanent_error(status));
   }
@@ -67,8 +58,9 @@ void IoExecutor::handle_command(Queue& queue, const Command& command, ByteSpan d
                          .command = command,
                          .volume = {.id = entry->volume_id,
                                     .size = entry->size,
-                                    .open_version = found->second.open_version},
-                         .needs_output_space = command.opcode == nvme_cmd_read};
+                                    .open_version = entry->open_version,
+                                    .handle_id = writer_.get_id()},
+                         .needs_read_admission = command.opcode == nvme_cmd_read};
   data = data.first(std::min<size_t>(data.size(), get_data_size(command)));
   if (try_start_command(waiting, data)) return;
   // Pausing the input instead would hold back the data of the commands that have memory.
@@ -81,14 +73,15 @@ void IoExecutor::handle_command(Queue& queue, const Command& command, ByteSpan d
 bool IoExecutor::try_start_command(WaitingCommand& waiting, ByteSpan data) {
   Queue& queue = *waiting.queue;
   const uint32_t size = get_data_size(waiting.command);
-  if (waiting.needs_output_space) {
-    QueueState& state = get_state(queue);
+  if (waiting.needs_read_admission) {
+    ReadState& reads = get_state(queue).reads[waiting.volume.id];
+    // It ignores `size`, so that one volume's short reads do not starve another's long ones.
     const auto has_space = [&] {
-      return queue.get_unsent_size() + state.read_size + size <= kMaxIoOutputSize;
+      return queue.get_unsent_size() + reads.size + kMaxTransferSize <= kMaxIoOutputSize;
     };
-    if (!state.turn.try_acquire(waiting.number, has_space)) return false;
-    state.read_size += size;
-    waiting.needs_output_space = false;
+    if (!reads.turn.try_acquire(waiting.number, has_space)) return false;
+    reads.size += size;
+    waiting.needs_read_admission = false;
   }
   HostMemory::VolumeAccount& volume = memory_.get_account(waiting.volume.id);
   IoRequest* request = nullptr;
@@ -183,13 +176,54 @@ void IoExecutor::finish_request(IoRequest& request, int error) {
   // The write may still take effect, and any status would let the host continue on this path.
   if (error == ESHUTDOWN) close_association();
   if (has_ended_) return release_request(request);
+  if (error == 0 && request.command.opcode == nvme_cmd_read) {
+    QueueState& state = get_state(*request.queue);
+    state.completed_reads.push_back(&request);
+    return send_completed_reads(state);
+  }
+  if (error == EIO && request.type == RequestType::kFlush) add_damage_report(request);
   send_response(request, error == 0 ? 0 : translate_error(request, error) | NVME_SC_DNR);
+}
+
+void IoExecutor::send_completed_reads(QueueState& state) {
+  while (!state.completed_reads.empty()) {
+    IoRequest& read = *state.completed_reads.front();
+    if (state.queue->get_unsent_size() + read.length > kMaxIoOutputSize) return start_waiting();
+    state.completed_reads.pop_front();
+    send_response(read, NVME_SC_SUCCESS);
+  }
+}
+
+void IoExecutor::add_damage_report(const IoRequest& flush) {
+  const MapPointer map = cluster_.get_session()->context.store.get_map();
+  const Volume* volume = map->find_volume(flush.volume.id);
+  if (volume == nullptr || volume->damage_version <= flush.volume.open_version) return;
+  QueueState& state = get_state(*flush.queue);
+  state.damage_reports.push_back(
+      {flush.command.namespace_id, volume->damage_version, state.command_count});
+}
+
+// A host that has not received a response has received no later one of that queue. It can then send
+// fewer than kMaxQueueDepth more commands there.
+void IoExecutor::confirm_damage_reports(QueueState& state) {
+  for (; !state.damage_reports.empty(); state.damage_reports.pop_front()) {
+    const DamageReport& report = state.damage_reports.front();
+    if (state.command_count - report.command_count < kMaxQueueDepth) return;
+    MapVersion& confirmed_version = confirmed_damage_versions_[report.namespace_id];
+    if (confirmed_version >= report.damage_version) continue;
+    confirmed_version = report.damage_version;
+    // If it fails, the host only gets the error once more.
+    cluster_.get_session()->context.submit_request(
+        {.operation = AdminOperation::kRecordDamageReport,
+         .ids = {report.namespace_id, report.damage_version}},
+        [](const Result<AdminReply>& /*reply*/) {});
+  }
 }
 
 void IoExecutor::send_response(IoRequest& request, uint16_t status) {
   const uint32_t read_size =
       request.command.opcode == nvme_cmd_read ? request.command.data.length : 0;
-  get_state(*request.queue).read_size -= read_size;
+  if (read_size != 0) get_state(*request.queue).reads[request.volume.id].size -= read_size;
   if (status == NVME_SC_SUCCESS) {
     request.queue->send_data(request.command.id, {request.buffer, read_size});
   }
@@ -215,8 +249,9 @@ void IoExecutor::start_waiting() {
   if (!waiting_hook_.is_linked()) waiting_list_.push_back(*this);
 }
 
-// Any submission can end the association, which empties both lists.
+// Any submission can end the association, which empties all lists.
 void IoExecutor::resume_commands() {
+  for (QueueState& state : queue_states_) send_completed_reads(state);
   measure_output();
   while (
       !out_of_range_requests_.empty() &&
@@ -230,7 +265,11 @@ void IoExecutor::resume_commands() {
     if (has_ended_) return;
     waiting = has_started ? waiting_commands_.erase(waiting) : std::next(waiting);
   }
-  if (waiting_commands_.empty() && out_of_range_requests_.empty()) waiting_hook_.unlink();
+  const auto has_sent_reads = [](const QueueState& state) { return state.completed_reads.empty(); };
+  if (waiting_commands_.empty() && out_of_range_requests_.empty() &&
+      std::ranges::all_of(queue_states_, has_sent_reads)) {
+    waiting_hook_.unlink();
+  }
 }
 
 void IoExecutor::drop_waiting_commands() {
@@ -240,6 +279,9 @@ void IoExecutor::drop_waiting_commands() {
   }
   for (const auto& [tag, request] : std::exchange(transfers_, {})) release_request(*request);
   for (IoRequest* request : std::exchange(out_of_range_requests_, {})) release_request(*request);
+  for (QueueState& state : queue_states_) {
+    for (IoRequest* read : std::exchange(state.completed_reads, {})) release_request(*read);
+  }
   memory_.pool.close_account(output_account_);
   waiting_hook_.unlink();
 }

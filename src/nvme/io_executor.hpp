@@ -1,6 +1,7 @@
 // Executes one association's I/O commands as one writer, until the last of them has finished.
 #pragma once
 
+#include <deque>
 #include <list>
 #include <map>
 
@@ -57,7 +58,7 @@ class IoExecutor final : public IoHandler, private CompletionHandler, private Wr
   ListHook waiting_hook_;
 
  public:
-  // The executors with commands that wait for memory or for a map.
+  // The executors with commands that wait for memory, for output space or for a map.
   using WaitingList = IntrusiveList<IoExecutor, &IoExecutor::waiting_hook_>;
 
   // It belongs to the current session of `cluster`. Once that has closed, call only
@@ -69,7 +70,7 @@ class IoExecutor final : public IoHandler, private CompletionHandler, private Wr
   void handle_command(Queue& queue, const Command& command, ByteSpan data) override;
   tl::expected<void, FatalError> handle_host_data(Queue& queue, const Pdu& pdu) override;
   void handle_drain() override { measure_output(); }
-  void update_view(const HostView& view) override;
+  void update_view(const HostView& view) override { namespaces_ = view.namespaces; }
   [[nodiscard]] bool needs_probe() const override { return is_probe_due_ || writer_.needs_probe(); }
   [[nodiscard]] bool has_challenges() const override { return writer_.has_challenges(); }
   void start_probe() override;
@@ -85,16 +86,26 @@ class IoExecutor final : public IoHandler, private CompletionHandler, private Wr
   [[nodiscard]] bool is_finished() const { return has_ended_ && requests_.empty(); }
 
  private:
-  struct OpenNamespace {
-    Namespace entry;
-    MapVersion open_version = 0;  // One in which the namespace ID was valid.
-    OpenVolumePointer open_volume;
+  // A flush's error for a damaged write, which the host may not have received yet.
+  struct DamageReport {
+    uint32_t namespace_id = 0;
+    MapVersion damage_version = 0;
+    uint64_t command_count = 0;  // Of its queue, when it was sent.
+  };
+
+  // The unanswered reads of one volume on one queue. A limit that they shared with other volumes
+  // would stop those while these wait for a slice.
+  struct ReadState {
+    uint32_t size = 0;
+    Turn turn;
   };
 
   struct QueueState {
     Queue* queue = nullptr;
-    uint32_t read_size = 0;  // Of the unanswered reads that have space in its output.
-    Turn turn;
+    uint64_t command_count = 0;
+    std::map<VolumeId, ReadState> reads;
+    std::deque<IoRequest*> completed_reads;  // Those that wait for space in the output.
+    std::deque<DamageReport> damage_reports;
   };
 
   struct WaitingCommand {
@@ -102,7 +113,7 @@ class IoExecutor final : public IoHandler, private CompletionHandler, private Wr
     Queue* queue = nullptr;
     Command command;
     VolumeHandle volume;
-    bool needs_output_space = false;
+    bool needs_read_admission = false;
     ByteVector data{};  // From the capsule.
   };
 
@@ -114,6 +125,9 @@ class IoExecutor final : public IoHandler, private CompletionHandler, private Wr
   void submit_next_range(IoRequest& request);
   void submit_range(IoRequest& request);
   void finish_request(IoRequest& request, int error);
+  void send_completed_reads(QueueState& state);
+  void add_damage_report(const IoRequest& flush);
+  void confirm_damage_reports(QueueState& state);
   void send_response(IoRequest& request, uint16_t status);
   void release_request(IoRequest& request);
   void drop_waiting_commands();
@@ -128,7 +142,8 @@ class IoExecutor final : public IoHandler, private CompletionHandler, private Wr
   RequestMetrics& metrics_;
   const Callbacks callbacks_;
   Writer writer_;
-  std::map<uint32_t, OpenNamespace> namespaces_;  // By ID.
+  std::map<uint32_t, Namespace> namespaces_;                  // By ID.
+  std::map<uint32_t, MapVersion> confirmed_damage_versions_;  // By namespace ID.
   std::array<QueueState, kMaxIoQueueCount> queue_states_;
   RequestPool::Account output_account_;
   std::list<WaitingCommand> waiting_commands_;

@@ -18,6 +18,9 @@ struct Namespace {
   VolumeId volume_id = 0;
   uint64_t size = 0;
   bool is_writable = false;
+  // The ID is valid in this map version, and the host needs no flush error for earlier damage. A
+  // host's device outlasts its associations, so all of them use this as VolumeHandle::open_version.
+  MapVersion open_version = 0;
 
   friend bool operator==(const Namespace&, const Namespace&) = default;
 };

@@ -8,7 +8,7 @@ from harness.waiting import DEFAULT_TIMEOUT_SECONDS
 
 HOST_NQN = "nqn.2014-08.org.example:host"
 SECTOR_SIZE = 512
-WRITE, READ, SET_FEATURES, EVENT_REQUEST, FABRICS = 0x01, 0x02, 0x09, 0x0c, 0x7f
+FLUSH, WRITE, READ, SET_FEATURES, EVENT_REQUEST, FABRICS = 0x00, 0x01, 0x02, 0x09, 0x0c, 0x7f
 INITIALIZE_REQUEST, COMMAND_CAPSULE, CONTROLLER_DATA = 0, 4, 7
 PROPERTY_SET, CONNECT = 0, 1
 CONFIGURATION_PROPERTY = 0x14
@@ -99,6 +99,13 @@ class Path:
         self.send_write(namespace_id, data)
         self.wait_for_response()
 
-    def read(self, namespace_id, size):
+    def send_read(self, namespace_id, size):
         self.io.send_command(READ, namespace_id, (0, 0, size // SECTOR_SIZE - 1), read_size=size)
+
+    def read(self, namespace_id, size):
+        self.send_read(namespace_id, size)
         return self.wait_for_response()
+
+    def flush(self, namespace_id):
+        self.io.send_command(FLUSH, namespace_id)
+        self.wait_for_response()

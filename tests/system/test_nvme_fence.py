@@ -1,14 +1,20 @@
 """The fence, the access rules and the guards of NVMe hosts, on real processes."""
 
+import contextlib
+import os
+
 import pytest
 
 from harness import wait_until
-from nvme_host import HOST_NQN, SET_FEATURES, Path, StatusError
-from volume_data import BLOCK_SIZE, LONG_FAILURE_TIMEOUT, open_disk, set_dirty_mark
+from nvme_host import FLUSH, HOST_NQN, SET_FEATURES, Path, StatusError
+from test_cache_damage import corrupt_cached_block
+from volume_data import (BLOCK_SIZE, LONG_DESTAGE_AGE, LONG_FAILURE_TIMEOUT, open_disk,
+                         set_dirty_mark)
 
 OLD_DATA, NEW_DATA = b"o" * BLOCK_SIZE, b"n" * BLOCK_SIZE
 # With Do Not Retry.
-INVALID_NAMESPACE, INVALID_HOST = 0x400b, 0x4184
+INVALID_NAMESPACE, INVALID_HOST, WRITE_FAULT = 0x400b, 0x4184, 0x4280
+MAX_COMMAND_COUNT = 128
 EVENT_CONFIGURATION_FEATURE, ANA_NOTICE_FLAG, ANA_NOTICE = 0x0b, 1 << 11, 0x0c0302
 
 
@@ -85,37 +91,81 @@ def test_host_gets_an_ana_notice_before_a_controller_exits(start_cluster):
     assert path.admin.receive_response()[0] == ANA_NOTICE
 
 
-def test_deletions_refuse_a_connected_host(start_cluster):
+def test_deletions_refuse_a_host_with_or_without_a_path(start_cluster):
     cluster = start_cluster(nvme="true")
     create_nvme_host(cluster)
     path = Path(cluster, "controller-1")
-    wait_until(lambda: cluster.run_query("host", "show", "web")["attached_volumes"] == ["disk"],
-               "the host's report")
-    for arguments in (("volume", "delete", "disk"), ("host", "delete", "web")):
-        assert "--detach" in cluster.get_error(*arguments)["message"]
-    path.close()
+    for _ in range(2):
+        assert cluster.run_query("host", "show", "web")["attached_volumes"] == ["disk"]
+        for arguments in (("volume", "delete", "disk"), ("host", "delete", "web")):
+            assert "--detach" in cluster.get_error(*arguments)["message"]
+        path.close()
+    cluster.run_command("host", "revoke", "web", "disk")
     cluster.run_command("volume", "delete", "disk")
+    cluster.run_command("host", "delete", "web")
 
 
-def test_recovery_refuses_a_connected_host_and_replaces_its_namespace(start_cluster):
+@pytest.mark.parametrize("is_reconnected", [False, True])
+def test_recovery_refuses_a_connected_host_and_replaces_its_namespace(start_cluster,
+                                                                      is_reconnected):
     cluster = start_cluster(nvme="true", destage_age="1h")
     namespace_id = create_nvme_host(cluster)
     set_dirty_mark(cluster, "disk")
     location = cluster.locate_offset("disk", 0)
     lost_names = [location["home"], *location["mirrors"]]
     [name] = set(cluster.get_node_names("controller")) - set(lost_names)
-    path = Path(cluster, name)
+    path = Path(cluster, lost_names[0] if is_reconnected else name)
     path.write(namespace_id, OLD_DATA)
     cluster.destroy_nodes(*lost_names)
     for lost_name in lost_names:
         cluster.start_node(lost_name)
     wait_until(lambda: cluster.get_status()["slices"]["lost"], "the loss")
+    if is_reconnected:
+        path = Path(cluster, name)
     assert "web" in cluster.get_error("recover", "disk", "--accept-data-loss")["message"]
     cluster.run_command("recover", "disk", "--accept-data-loss", "--ignore-attached")
     wait_until(lambda: cluster.get_status()["slices"]["lost"] == 0, "the recovery")
     with expect_status(INVALID_NAMESPACE):
         path.write(namespace_id, OLD_DATA)
     path.write(get_namespace_id(cluster), NEW_DATA)
+
+
+def test_flushes_fail_for_a_damaged_write_until_the_host_has_received_the_error(start_cluster):
+    cluster = start_cluster(nvme="true", destage_age=LONG_DESTAGE_AGE)
+    cluster.wait_for_health()
+    cluster.run_command("balancer", "pause")
+    namespace_id = create_nvme_host(cluster)
+    set_dirty_mark(cluster, "disk")
+    path, idle_path = Path(cluster, "controller-1"), Path(cluster, "controller-2")
+    path.write(namespace_id, data := os.urandom(BLOCK_SIZE))
+    location = cluster.locate_offset("disk", 0)
+    for name in (location["home"], *location["mirrors"]):
+        corrupt_cached_block(cluster, name, data, 0)
+    path.io.send_command(FLUSH, namespace_id)
+    wait_until(lambda: path.io.has_input(timeout_seconds=0), "the flush's response")
+
+    # The host may have sent each of these commands before the error arrived.
+    for name in ("controller-1", "controller-1", "controller-3"):
+        path.close()
+        path = Path(cluster, name)
+        with expect_status(WRITE_FAULT):
+            path.flush(namespace_id)
+        for _ in range(MAX_COMMAND_COUNT - 1):
+            path.flush(namespace_id)
+    path.flush(namespace_id)
+
+    def try_flush_new_path():
+        with contextlib.closing(Path(cluster, "controller-2")) as new_path:
+            with contextlib.suppress(StatusError):
+                new_path.flush(namespace_id)
+                return True
+        return False
+
+    wait_until(try_flush_new_path, "the map to record the host's error")
+    idle_path.flush(namespace_id)
+    cluster.stop()
+    cluster.start()
+    Path(cluster, "controller-1").flush(namespace_id)
 
 
 def test_nvme_is_off_until_it_is_configured(cluster):

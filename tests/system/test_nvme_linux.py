@@ -211,6 +211,27 @@ def test_linux_never_writes_what_it_queued_during_a_fence(start_cluster, scratch
         guest.wait_for_output(f"cat {PATHS}/nsid", [get_namespace_id(cluster, "disk")] * 2)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="Linux rejects a namespace while a dead path has its predecessor")
+def test_linux_gets_a_replacement_namespace_while_a_controller_is_down(start_cluster,
+                                                                       scratch_directory):
+    cluster = start_cluster(nvme="true")
+    create_nvme_host(cluster, *ADDRESS_OPTIONS)
+    with start_guest(scratch_directory, KERNEL_DIRECTORY) as guest:
+        for node in cluster.get_nodes("controller"):
+            guest.connect_path(cluster, node)
+        guest.wait_for_paths(3)
+        cluster.kill_nodes("controller-1")
+        for command in ("revoke", "grant"):
+            cluster.run_command("host", command, "guest", "disk")
+        namespace_id = get_namespace_id(cluster, "disk")
+        try:
+            wait_until(lambda: namespace_id in guest.run_command(f"cat {PATHS}/nsid; true").split(),
+                       "the new namespace", timeout_seconds=10)
+        except TimeoutError as error:
+            pytest.fail(str(error))
+
+
 def test_linux_connects_only_with_the_current_secrets(start_cluster, scratch_directory):
     cluster = start_cluster(nvme="true")
     advertise_guest_address(cluster)
@@ -263,7 +284,7 @@ def test_linux_verifies_its_files_through_controller_failures(start_cluster, scr
         for node in cluster.get_nodes("controller"):
             guest.connect_path(cluster, node, options)
         guest.wait_for_paths(3)
-        guest.run_command(f"echo {policy} > $(ls /sys/class/nvme-subsystem/*/iopolicy)")
+        guest.run_command(f"echo {policy} > /sys/block/$(basename {DEVICES})/device/iopolicy")
         guest.run_command(f"(write_files {guest.get_device()}; echo exited) > /output 2>&1 &")
 
         cluster.kill_nodes(name := find_busiest_controller())

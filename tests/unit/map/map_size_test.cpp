@@ -50,7 +50,7 @@ void fill_tables(MapEditor& editor) {
                            kLarge, kHuge, kLarge, AttachmentProtocol::kNbd, true, kLarge});
   }
   const std::vector<Grant> grants(kMaxGrantCount / kMaxHostCount,
-                                  {kLarge, true, kLarge, kLarge, true, kLarge, kLarge});
+                                  {kLarge, true, kLarge, kLarge, true, kLarge, kLarge, kLarge});
   const NvmeIdentity nvme{std::string(kMaxNqnSize, 'x'),
                           {kMaxNvmeAddressCount, std::string(39, 'f')}};
   for (uint32_t index = 0; index < kMaxHostCount; ++index) {

@@ -289,6 +289,35 @@ TEST_F(NvmeGateway, StartsNoMoreReadsThanAHostReceives) {
   }
 }
 
+TEST_F(NvmeGateway, WaitingReadsDelayNoOtherVolumeOfTheirQueue) {
+  constexpr uint32_t kReadCount = 24;
+  cluster.choose_status = [](const fake::ReceivedRequest& request) {
+    return request.header.volume_id == kFirstId ? std::nullopt : std::optional(IoStatus::kOk);
+  };
+  HostQueue& queue = connect_path().io;
+  for (uint32_t index = 0; index < kReadCount; ++index) {
+    queue.submit(make_transfer(nvme_cmd_read, kFirstId, 0, kMaxTransferSize));
+  }
+  queue.submit(make_transfer(nvme_cmd_read, kSecondId, 0, kBlockSize));
+  ASSERT_EQ(queue.receive_response().value().data.size(), kBlockSize);
+
+  // The reads of both volumes then exceed the limit of the output, which must not end the queue.
+  queue.set_input_paused(true);
+  for (uint32_t index = 0; index < kReadCount; ++index) {
+    queue.submit(make_transfer(nvme_cmd_read, kSecondId, 0, kMaxTransferSize));
+  }
+  world.run_for(milliseconds(100));
+  cluster.choose_status = nullptr;
+  cluster.answer_all();
+  world.run_for(milliseconds(100));
+  queue.submit(make_transfer(nvme_cmd_read, kSecondId, 0, kMaxTransferSize));
+  world.run_for(milliseconds(100));
+  queue.set_input_paused(false);
+  for (uint32_t index = 0; index < 2 * kReadCount + 1; ++index) {
+    ASSERT_EQ(queue.receive_response().value().data.size(), kMaxTransferSize);
+  }
+}
+
 TEST_F(NvmeGateway, FetchesTheMapBeforeItRefusesARange) {
   HostQueue& queue = connect_path().io;
   cluster.is_announcing = false;

@@ -133,9 +133,13 @@ void Router::handle_close(Channel& channel, int error) {
   if (link->has_replied) {
     disconnect(*link);
   } else {
-    // The process has probably exited, so a forwarder would only return the operations.
+    // The process has probably exited, so a forwarder would only return the operations. Without a
+    // connection to another node, no announcement of the eviction can arrive.
+    const auto is_map_source = [node = link->get_shard().node](const Link& other) {
+      return other.has_replied && other.get_shard().node != node;
+    };
     if (!link->has_failed() && (error == ECONNREFUSED || error == ECONNRESET) &&
-        is_rule_enabled("client.await_eviction")) {
+        std::ranges::any_of(links_, is_map_source) && is_rule_enabled("client.await_eviction")) {
       link->forwarding_tick = tick_ + silence_ticks_ / 2;
     }
     fail_link(*link);

@@ -55,6 +55,38 @@ TEST_F(FailoverTest, RefusedConnectionSendsThroughAnotherControllerAtOnce) {
   EXPECT_EQ(client->get_metrics().indirect_count, 1U);
 }
 
+class ConnectedFailoverTest : public FailoverTest {
+ protected:
+  // As submit_held_write, for a host that also has a connection to controller 2.
+  TestRequest& submit_write_and_kill_home() {
+    for (const NodeId node : {2U, 1U}) {
+      cluster.set_home(node);
+      EXPECT_EQ(wait_for_completion(submit(kRead, 0, 512)), 0);
+      world.run_for(kImmediate);
+      EXPECT_EQ(wait_for_completion(submit(kRead, 0, 512)), 0);
+    }
+    TestRequest& write = submit_held_write();
+    cluster.get_process(1).kill();
+    return write;
+  }
+};
+
+TEST_F(ConnectedFailoverTest, RefusedWriteGoesOnlyToTheNewHomeAtOnce) {
+  const TestRequest& write = submit_write_and_kill_home();
+  world.run_for(kImmediate);
+  cluster.set_home(2);
+  EXPECT_EQ(wait_for_completion(write, kImmediate), 0);
+  expect_retry_at(2);
+  EXPECT_EQ(client->get_metrics().indirect_count, 0U);
+}
+
+TEST_F(ConnectedFailoverTest, RefusedWriteIsForwardedAfter100MillisecondsWithoutAMap) {
+  const TestRequest& write = submit_write_and_kill_home();
+  EXPECT_EQ(wait_for_completion(write, 100ms + kImmediate), 0);
+  EXPECT_EQ(wait_for_completion(submit(kRead, 0, 512), kImmediate), 0);
+  EXPECT_EQ(client->get_metrics().indirect_count, 2U);
+}
+
 TEST_F(FailoverTest, SilentHomeIsBypassedUntilItRepliesAgain) {
   const TestRequest& write = submit_held_write();
   world.get_network().block("controller-1", "host");

@@ -174,9 +174,8 @@ TEST(DeferredRecord, DeletionSparesANewerLock) {
     }
     scenario.finish_scenario();
   };
-  run_scenario({}, script, make_options());
   for (const char* rule : {"delete_only_older_blocks", "load_newest_lock"}) {
-    EXPECT_NE(run_script(script, make_options(), 1, rule), "") << rule;
+    run_scenario(rule, script, make_options());
   }
 }
 

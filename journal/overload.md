@@ -71,6 +71,10 @@ it gave 183 against 197, and in a run of 32 s each, 193 against 190. Letting rep
 Shard-bound, the longest per second remains at 0.2 to 3.7 s. A closed loop keeps nearly all its requests at the slowest shard, and 32,768 take that shard 0.6 s. Its connections get equal
 shares and not equal waits, so their queues probably drift apart like random walks. The seconds above 2 s were not traced. Serving the oldest request first would bound that, but a light host would then wait behind a heavy one.
 
+**At full size they did not improve.** [The final runs](../docs/performance.md#repeated-crashes) had 2.2 and 4.6 s, against 1.2 to 2.9 s before, with that day's other changes too.
+That is not bisected. The limit on reservations is a suspect, because it serves tickets more slowly, but three small runs with stalls of 1.5 to 2.0 s showed no tickets.
+Reads waited nearly as long as writes in those.
+
 ## Slow links
 
 A pool node now counts its input for [congestion notices](heartbeats-behind-requests.md), and a notice needs 16 KiB while the neighbors are late, instead of within one tick.

@@ -54,6 +54,42 @@ TEST(LibraryRestart, DelayedWriteDoesNotReplaceTheSuccessors) {
   }
 }
 
+// The ended process has only relayed times of the home, which then restarts with another clock.
+TEST(LibraryRestart, RelayedTimeIsNoEvidenceAfterALaterWriteOrARestart) {
+  for (const bool is_restarted : {false, true}) {
+    run_scenario("confirm_senders", [is_restarted](Scenario& scenario) {
+      SimulatedNode& home = scenario.get_home();
+      start_library(scenario, 0);
+      scenario.get_network().block("host-1", home.get_host());
+      for (uint64_t extent = 1; extent < 32; ++extent) {
+        scenario.write(2, extent * kBlocksPerExtent);
+        scenario.write(0, kNextBlock);
+      }
+      FrameTrap& trap = scenario.add_trap([&](const Frame& frame) {
+        return match_frames(MessageType::kIoRequest, "host-1")(frame) &&
+               *frame.stream.destination_host != home.get_host() &&
+               load_value<IoRequest>(frame.body.data()).shard_time != 0;
+      });
+      scenario.submit(0, kWrite);
+      scenario.wait_for_trap(trap);
+      scenario.get_host(0).get_process().set_paused(true);
+      scenario.wait_for(submit_successor_write(scenario, kBlock));
+      if (is_restarted) {
+        scenario.destroy_node(home);
+        scenario.wait_for_eviction(home);
+        home.start();
+        scenario.wait_for_quiescence();
+        if (&scenario.get_mirror() == &home) scenario.swap_slice();
+        if (&scenario.get_home() != &home) scenario.move_slice(home);
+      }
+      scenario.release_trap(trap);
+      scenario.run_for(kShortDelay);
+      scenario.restart_host(0);
+      scenario.finish_scenario();
+    });
+  }
+}
+
 TEST(LibraryRestart, DelayedPartDoesNotReplaceTheSuccessorsWrite) {
   for (const bool is_coordinator_destroyed : {false, true}) {
     // A takeover undoes a write whose parts are not all staged.

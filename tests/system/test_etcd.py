@@ -359,6 +359,22 @@ def test_a_write_replaces_one_of_a_lost_map_version(cluster):
     assert_contents(cluster, "disk", data)
 
 
+@pytest.mark.parametrize("command", ["kill", "drain"])
+def test_writes_survive_the_loss_of_the_map_versions_that_replaced_a_pool_node(cluster, command):
+    create_filled_volume(cluster, "disk", policy="write-through")
+    with lose_map_versions(cluster):
+        if command == "kill":
+            cluster.kill_nodes("pool-1")
+        else:
+            cluster.run_command("pool", "drain", "pool-1")
+        data = overwrite_volume(cluster, "disk")
+    cluster.destroy_nodes(*cluster.get_node_names("controller"))
+    cluster.run_command("etcd", "reseed", "--dir", cluster.directory, "--ignore-unreachable",
+                        "--accept-data-loss")
+    cluster.start()
+    assert_contents(cluster, "disk", data)
+
+
 @pytest.mark.xfail(reason="a cache records every map version that it was used with", strict=True,
                    raises=AssertionError)
 def test_dirty_data_survives_the_loss_of_an_unrelated_map_version(start_cluster):

@@ -78,9 +78,8 @@ void Router::answer_challenge(const WriteChallenge& challenge, bool is_writer_ru
   const Attempt* attempt = find_attempt(challenge.tag);
   Channel* channel = attempt != nullptr ? attempt->link->find_channel() : nullptr;
   if (channel == nullptr) return;
-  channel->send(
-      MessageType::kWriteConfirmation,
-      WriteConfirmation{challenge, is_writer_running && attempt->operation != nullptr ? 1U : 0U});
+  channel->send_confirmation(
+      {challenge, is_writer_running && attempt->operation != nullptr ? 1U : 0U});
 }
 
 // A silent client's write would otherwise delay others by ever longer timeouts.

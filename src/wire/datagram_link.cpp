@@ -3,6 +3,7 @@
 #include "base/prefetch.hpp"
 #include "base/test_hooks.hpp"
 #include "wire/channel_state.hpp"
+#include "wire/io_messages.hpp"
 
 namespace symblock {
 namespace {
@@ -167,6 +168,19 @@ void DatagramEndpoint::send_query_packet(const DatagramLink& link, DatagramSocke
                     .frame_size = kQuerySize});
 }
 
+void DatagramEndpoint::send_confirmation_packet(const DatagramLink& link, DatagramSocket& socket,
+                                                const WriteConfirmation& confirmation) const {
+  std::array<std::byte, sizeof(FrameHeader) + sizeof confirmation> frame{};
+  store_value(store_value(frame.data(), link.channel->make_header(MessageType::kWriteConfirmation,
+                                                                  sizeof confirmation)),
+              confirmation);
+  const PacketHeader header{.channel_id = link.peer_channel_id,
+                            .kind = PacketKind::kConfirmation,
+                            .frame_size = frame.size()};
+  store_packet(socket.append_datagram(link.peer_address, sizeof header + frame.size()), header,
+               frame, get_send_key(link));
+}
+
 void DatagramEndpoint::send_zero_packet(const DatagramLink& link, DatagramSocket& socket,
                                         const PacketHeader& header) const {
   store_packet(socket.append_datagram(link.peer_address, sizeof header + header.frame_size), header,
@@ -207,6 +221,11 @@ ByteSpan DatagramEndpoint::add_fragment(DatagramLink& link, const Packet& packet
   release_frame_buffer(completed_frame_);
   completed_frame_ = std::move(buffer);
   return completed_frame_->get_frame();
+}
+
+void DatagramEndpoint::deliver_confirmation(DatagramLink& link, ByteSpan frame) {
+  handler_.handle_slot_frame(*link.channel, MessageType::kWriteConfirmation, frame,
+                             /*is_datagram=*/true);
 }
 
 void DatagramEndpoint::deliver_frame(DatagramLink& link, ByteSpan frame, bool is_datagram) {

@@ -33,10 +33,11 @@ enum class PacketKind : uint8_t {
   // kQuerySize zeros.
   kQuery = 5,
   kLossReport = 6,  // The request has not arrived, or was answered before the query arrived.
-  // The kinds from here on have a SegmentHeader, and bypass a backlog of the others.
+  // The kinds from here on bypass a backlog of the others. The next three have a SegmentHeader.
   kSegment = 7,
   kSegmentProbe = 8,  // Asks for an acknowledgement at once.
   kSegmentAck = 9,
+  kConfirmation = 10,  // A copy of a kWriteConfirmation that is also sent on the connection.
 };
 
 struct PacketHeader {
@@ -59,7 +60,8 @@ struct PacketHeader {
     return fragment.first(fragment.size() - std::min<size_t>(block_byte_count, fragment.size()));
   }
   [[nodiscard]] bool is_from_requester() const {
-    return kind == PacketKind::kRequest || kind == PacketKind::kProbe || kind == PacketKind::kQuery;
+    return kind == PacketKind::kRequest || kind == PacketKind::kProbe ||
+           kind == PacketKind::kQuery || kind == PacketKind::kConfirmation;
   }
   [[nodiscard]] uint32_t get_fragment_count() const {
     return (frame_size + kMaxFragmentSizes[size_class] - 1U) / kMaxFragmentSizes[size_class];

@@ -169,6 +169,18 @@ std::byte* DatagramRequester::try_append_request(ChannelState& channel, size_t b
   return append_slot_frame(link, index, body_size);
 }
 
+void DatagramRequester::expedite_confirmation(ChannelState& channel,
+                                              const WriteConfirmation& confirmation) {
+  const Link* link = find_link(&channel);
+  if (link == nullptr || link->credit == 0 || link->socket == nullptr ||
+      link->peak_latency < kMinTimeout || link->has_own_backlog ||
+      !is_rule_enabled("datagram.expedite_confirmations")) {
+    return;
+  }
+  record_probe("datagram.confirmation_expedited");
+  send_confirmation_packet(*link, *link->socket, confirmation);
+}
+
 void DatagramRequester::produce_output() {
   const Timestamp now = reactor_.get_time();
   while (DatagramLink* output_link = take_output_link()) {

@@ -82,6 +82,8 @@ void DatagramResponder::handle_packet(ChannelState* channel, const Packet& packe
   const PacketHeader& header = packet.header;
   if (header.kind == PacketKind::kProbe) return handle_probe(*link, header, source);
   if (header.kind == PacketKind::kQuery) return handle_query(*link, header, source);
+  // It names one challenge, so a replay or its copy on the connection has no further effect.
+  if (header.kind == PacketKind::kConfirmation) return deliver_confirmation(*link, packet.fragment);
   if (link->busy_slots.contains(header.slot_index) ||
       (header.sequence <= link->slots[header.slot_index].sequence &&
        is_rule_enabled("datagram.reject_replay"))) {

@@ -9,6 +9,7 @@
 #include "wire/datagram_responder.hpp"
 #include "wire/frame_reader.hpp"
 #include "wire/handshake.hpp"
+#include "wire/io_messages.hpp"
 
 namespace symblock {
 
@@ -109,6 +110,10 @@ class MessengerCore final : public std::enable_shared_from_this<MessengerCore>,
       offer_datagrams(channel);
     }
     return channel.append_frame(MessageType::kIoRequest, body_size);
+  }
+
+  void expedite_confirmation(ChannelState& channel, const WriteConfirmation& confirmation) {
+    requester_.expedite_confirmation(channel, confirmation);
   }
 
   std::byte* append_reply(ChannelState& channel, uint64_t tag, size_t body_size) {
@@ -439,6 +444,12 @@ void Channel::enable_segments() {
 std::byte* Channel::append_request(size_t body_size, size_t reply_size, size_t outstanding_count) {
   auto& channel = static_cast<ChannelState&>(*this);
   return channel.core.append_request(channel, body_size, reply_size, outstanding_count);
+}
+
+void Channel::send_confirmation(const WriteConfirmation& confirmation) {
+  send(MessageType::kWriteConfirmation, confirmation);
+  auto& channel = static_cast<ChannelState&>(*this);
+  channel.core.expedite_confirmation(channel, confirmation);
 }
 
 std::byte* Channel::append_reply(uint64_t tag, size_t body_size) {

@@ -81,6 +81,8 @@ struct MapReference {
 class SegmentLink;
 
 // Valid until its handle_close returns.
+struct WriteConfirmation;
+
 class Channel {
  public:
   Channel(const Channel&) = delete;
@@ -131,6 +133,9 @@ class Channel {
   // with a 64-bit tag. `reply_size` is the body size that the reply is expected to have at most,
   // and `outstanding_count` is the number of the caller's unanswered requests on this channel.
   std::byte* append_request(size_t body_size, size_t reply_size, size_t outstanding_count);
+  // Sends a kWriteConfirmation. If the shard seems to have a backlog, a datagram with a copy
+  // bypasses that.
+  void send_confirmation(const WriteConfirmation& confirmation);
   // As append_frame, for the kIoReply to the request with `tag`. Each request must get one.
   std::byte* append_reply(uint64_t tag, size_t body_size);
 

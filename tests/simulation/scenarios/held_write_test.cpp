@@ -113,6 +113,40 @@ TEST(HeldWrite, EndedWriterCoversNoWriteOfItsSuccessor) {
   });
 }
 
+TEST(HeldWrite, ConfirmationBypassesTheConnectionOnlyOfASlowShard) {
+  ClusterOptions options = make_slow_write_options();
+  options.datagrams = {};
+  const auto script = [](Scenario& scenario) {
+    const uint64_t& datagram_count = test_hooks.probe_counts["datagram.confirmation_expedited"];
+    for (int count = 0; count < 40; ++count) scenario.read(0);
+    ScriptedWriter first_writer(scenario, 0);
+    const RequestPointer first_write = first_writer.submit_held_write(first_writer.make_write());
+    first_writer.confirm();
+    scenario.wait_for(first_write);
+    Scenario::require(datagram_count == 0, "no further message to a shard without a backlog");
+
+    scenario.get_home().get_process().set_paused(true);
+    const RequestPointer read = scenario.submit(0, kRead);
+    scenario.run_for(kShortDelay);
+    scenario.get_home().get_process().set_paused(false);
+    scenario.wait_for(read);
+    ScriptedWriter writer(scenario, 0);
+    const RequestPointer write = writer.submit_held_write(writer.make_write());
+    FrameTrap& trap = scenario.add_trap(match_frames(MessageType::kWriteConfirmation));
+    writer.confirm();
+    scenario.wait_for_trap(trap);
+    require_completion(scenario, write, kShortDelay);
+    Scenario::require(datagram_count == 1, "one datagram per challenge");
+    // The copy on the connection arrives after a later write of the block.
+    scenario.write(1);
+    scenario.release_trap(trap);
+    scenario.run_for(kShortDelay);
+    scenario.read(1);
+    scenario.finish_scenario();
+  };
+  run_scenario("datagram.expedite_confirmations", script, options, RuleKind::kLiveness);
+}
+
 TEST(HeldWrite, NewEpochVoidsItsConfirmation) {
   run_slow_writes({}, [](Scenario& scenario) {
     ScriptedWriter silent_writer(scenario, 0);

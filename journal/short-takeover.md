@@ -4,6 +4,7 @@
 
 Every home serves again 31 to 54 ms after a crash, but requests [stalled for 215 to 351 ms](where-the-time-goes.md#the-takeover). The targets are 100 ms for a
 crash, 250 ms for a pause, and re-mirroring at 2 GB/s with a p99 of 5 ms. **All three are still missed.** Three changes lower the messages or map versions of a takeover, and their effect on the stall is within the noise.
+[A fourth](#confirmations-that-bypass-the-backlog) shortened it by a third in a small overloaded cluster, and was not measured at full size.
 
 ## Method
 
@@ -45,7 +46,7 @@ Stalls in ms, with four partners and no pinned threads. Each row includes those 
 
 | Change | By itself, in the simulator (`takeover_cost_test.cpp`, `partner_test.cpp`) |
 |---|---|
-| After a refused or reset connection, a host waits up to 100 ms for the eviction instead of forwarding. | 1.00 attempts per request instead of 1.11 |
+| After a refused or reset connection, a host waits up to 100 ms for the eviction instead of forwarding, if another controller can announce it. | 1.00 attempts per request instead of 1.11 |
 | Homes that wait for a mirror send to the pool together, every 2 ms, unless the pool is idle. The sends and replies had taken a quarter of a shard's time, with half of the slices unmirrored. | 0.13 sends per pool request instead of 0.86, and 4.3 frames per request instead of 5.2 |
 | The first plan after an eviction swaps without the homes' reports. | Relief comes one map version sooner for slices that have changed since their last copy. The others never needed a report. |
 
@@ -64,6 +65,22 @@ This build pinned shards, and one of them to the CPU that serves the disk's inte
 
 Re-mirroring ran at about 0.4 to 1.2 GB/s, counted from the fault. The victim's return stalled requests for 12 to 1,830 ms, and up to 5.2 s with `vireo-databases`, whose disk
 was already slow before two of its faults. No run had an I/O error, a wrong answer or a false eviction.
+
+## Confirmations that bypass the backlog
+
+If a shard's recent replies took 4 ms or more, a host sends each confirmation twice: on its connection, and as a datagram to the socket that mirror traffic uses. That changes no rule.
+A confirmation names one challenge and passes the same check of its map version, so the second copy finds nothing to confirm. The connection's copy repairs a loss, and a fast shard gets no datagram.
+
+Six alternating crashes of one of 3 controllers, with 300 hosts at 75,000 ops/s on 8 cores of a busy machine. The two survivors and the hosts were overloaded.
+
+| | On the connection only | Also as a datagram |
+|---|---|---|
+| From the challenge's arrival at the host until the write is logged: median, ms | 13, 14, 33 | 8, 7, 19 |
+| Its 90th percentile | 87, 98, 91 | 22, 26, 69 |
+| Longest stall | 728, 853, 892 | 502, 552, 533 |
+
+The cost of the further datagram at saturation was not measured. An "in sync" still voids confirmations: a held write belongs to one activation of its home, and a
+further challenge now costs far less than a turn.
 
 ## Not kept
 
@@ -86,5 +103,5 @@ It also breaks the letter of the promise that a slice with one cached copy write
 
 ## What to try next
 
-Let confirmations overtake a shard's backlog, and keep them across an "in sync". Spread the mirrors of one home's hottest slices by load, since the swaps did not even out the survivors within 300 ms.
+Keep held writes and the activation's time across an "in sync". Spread the mirrors of one home's hottest slices by load, since the swaps did not even out the survivors within 300 ms.
 Then measure with full caches and 30 s between faults.

@@ -79,10 +79,9 @@ struct MapReference {
 };
 
 class SegmentLink;
-
-// Valid until its handle_close returns.
 struct WriteConfirmation;
 
+// Valid until its handle_close returns.
 class Channel {
  public:
   Channel(const Channel&) = delete;

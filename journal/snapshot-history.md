@@ -57,8 +57,13 @@ read and its repair. The scrub ended with the block still damaged, and the other
 not depend on histories. Collection can still move a damaged block while its repair commits, and the shard then repairs it again
 within a failure timeout.
 
-**Tombstones in a history are not collected.** They go with their snapshot. If one replica has collected a tombstone just
-before the next write and the other has not, their history digests differ until then. Each comparison lists that extent, and copies nothing.
+**A tombstone without older data is collected from a history too.** At first such tombstones went only with their snapshot, and
+did not count toward the limit on trims. A tester trimmed 2 GiB of an empty volume after each snapshot. A tombstone that the next trim
+replaced before its collection then stayed, and kept all later ones. After ten rounds their index pages had taken the whole capacity of 147 MiB, with
+8 MiB stored, and trims hung. Now the capacity is back after one round. A collection leaves the same entries as one just before the next write, so
+repairs and rebuilds needed no new rule. While only one replica has collected, each comparison lists that extent.
+
+Tombstones above data still stay, one per snapshot and block. They add at most one entry per stored block between two creations, and a full pool refuses the next.
 
 ## Measurements
 

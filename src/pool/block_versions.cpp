@@ -1,11 +1,26 @@
 #include "pool/block_versions.hpp"
 
-#include <functional>
 #include <ranges>
 
 #include "base/test_hooks.hpp"
 
 namespace symblock::pool {
+namespace {
+
+// Calls `visit` with the entries of each block of `history`, and the end of its collectable ones.
+void for_each_block_history(HistoryEntries history, const auto& visit) {
+  const auto is_kept = [](const HistoryEntry& entry) {
+    return entry.slot != kNoSlot || !is_rule_enabled("pool.collect_history_tombstones");
+  };
+  while (!history.empty()) {
+    const uint32_t index = history.front().index;
+    const HistoryEntries entries = select_entries(history, {index, index + 1});
+    visit(entries, std::ranges::find_if(entries, is_kept));
+    history = history.subspan(entries.size());
+  }
+}
+
+}  // namespace
 
 void list_versions(HistoryEntries history, uint32_t index, BlockEntry newest_entry,
                    VersionList& versions) {
@@ -93,22 +108,38 @@ bool has_unneeded_versions(const CachedExtent& extent, SnapshotCuts cuts) {
   return false;
 }
 
-bool is_collectable_tombstone(const CachedExtent& extent, uint32_t index) {
-  return extent.get_history({index, index + 1}).empty() ||
-         !is_rule_enabled("pool.keep_tombstone_above_history");
+CollectableTombstones find_collectable_tombstones(const CachedExtent& extent) {
+  CollectableTombstones tombstones;
+  if (extent.contents.get_tombstones().empty()) return tombstones;
+  const auto add_entries = [&](WriteVersion min_version, ptrdiff_t count) {
+    tombstones.min_version = std::min(tombstones.min_version, min_version);
+    tombstones.entry_count += static_cast<uint32_t>(count);
+  };
+  BlockBitmap kept_blocks;
+  for_each_block_history(extent.get_history(), [&](HistoryEntries entries, auto first_kept) {
+    if (first_kept != entries.begin()) {
+      add_entries(entries.front().version, first_kept - entries.begin());
+    }
+    if (first_kept != entries.end() && is_rule_enabled("pool.keep_tombstone_above_history")) {
+      kept_blocks.set(entries.front().index);
+    }
+  });
+  for (const BlockRun& run : extent.contents.get_tombstones()) {
+    const uint32_t kept_count = kept_blocks.count_below(run.first_index + run.block_count) -
+                                kept_blocks.count_below(run.first_index);
+    if (kept_count != run.block_count) add_entries(run.version, 1);
+  }
+  return tombstones;
 }
 
-WriteVersion find_oldest_collectable_tombstone(const CachedExtent& extent) {
-  WriteVersion version = UINT64_MAX;
-  for (const BlockRun& run : extent.contents.get_tombstones()) {
-    const auto indexes =
-        std::views::iota(uint32_t{run.first_index}, uint32_t{run.first_index} + run.block_count);
-    if (std::ranges::any_of(indexes,
-                            std::bind_front(is_collectable_tombstone, std::cref(extent)))) {
-      version = std::min(version, run.version);
-    }
-  }
-  return version;
+std::vector<HistoryEntry> remove_history_tombstones(HistoryEntries history, WriteVersion floor) {
+  std::vector<HistoryEntry> kept_entries;
+  for_each_block_history(history, [&](HistoryEntries entries, auto first_kept) {
+    const auto first =
+        std::ranges::upper_bound(entries.begin(), first_kept, floor, {}, &HistoryEntry::version);
+    kept_entries.insert(kept_entries.end(), first, entries.end());
+  });
+  return kept_entries;
 }
 
 void assign_newest_entries(std::span<const HistoryEntry> entries, Extent& contents) {

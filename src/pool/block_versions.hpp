@@ -28,9 +28,15 @@ bool is_allocating_put(const CachedExtent* extent, uint32_t index, WriteVersion 
                        SnapshotCuts cuts);
 // Whether prune_versions would change any block.
 bool has_unneeded_versions(const CachedExtent& extent, SnapshotCuts cuts);
-// Whether the block has no older entry, which would become the newest without the tombstone.
-bool is_collectable_tombstone(const CachedExtent& extent, uint32_t index);
-// Returns UINT64_MAX if there is none.
-WriteVersion find_oldest_collectable_tombstone(const CachedExtent& extent);
+// A tombstone is collectable unless its block has older data, which it hides. The version floor
+// must still pass it.
+struct CollectableTombstones {
+  WriteVersion min_version = UINT64_MAX;
+  uint32_t entry_count = 0;  // Runs among the newest entries, and entries of the history.
+};
+// Returns none unless a newest entry is a tombstone, because the sweeper visits no other extent.
+CollectableTombstones find_collectable_tombstones(const CachedExtent& extent);
+// Returns the history without its collectable tombstones up to `floor`.
+std::vector<HistoryEntry> remove_history_tombstones(HistoryEntries history, WriteVersion floor);
 
 }  // namespace symblock::pool

@@ -109,9 +109,17 @@ void ExtentCache::update_totals(ExtentDirectory& directory, const ExtentKey& key
   const int64_t block_change = sign * (entry.block_count + int64_t{history.block_count});
   directory.block_count += block_change;
   if (!directory.is_discarded) totals_.block_count += block_change;
-  // No version floor releases the space of a history, or the tombstones above it.
-  const int64_t tombstone_sign =
-      history.digest != 0 && is_rule_enabled("pool.count_collectable_tombstones") ? 0 : sign;
+  const auto max_count = static_cast<int64_t>(max_inline_entry_count_);
+  const int64_t reserved_entry_size = kReservedPageSize / (max_count + 1);
+  // No version floor releases the data of a history, or the tombstones above it.
+  const bool has_history =
+      history.digest != 0 && is_rule_enabled("pool.count_collectable_tombstones");
+  if (has_history && is_rule_enabled("pool.count_history_tombstones")) {
+    totals_.tombstone_size +=
+        sign * std::min(summary->collectable_count.value_or(0) * reserved_entry_size,
+                        (1 + summary->page_count) * kReservedPageSize);
+  }
+  const int64_t tombstone_sign = has_history ? 0 : sign;
   const CachedExtent* extent = entry.cached.get();
   if (extent != nullptr && (extent->is_resident || !entry.page.is_valid()) &&
       !is_pageable(*extent)) {
@@ -120,10 +128,8 @@ void ExtentCache::update_totals(ExtentDirectory& directory, const ExtentKey& key
     totals_.inline_size +=
         sign * static_cast<int64_t>(sizeof(LogOperation) + contents.get_encoded_size() +
                                     history_count * kEncodedHistoryEntrySize);
-    const auto max_count = static_cast<int64_t>(max_inline_entry_count_);
     const int64_t tombstone_count = std::ssize(contents.get_tombstones());
-    totals_.tombstone_size +=
-        tombstone_sign * tombstone_count * (kReservedPageSize / (max_count + 1));
+    totals_.tombstone_size += tombstone_sign * tombstone_count * reserved_entry_size;
     // An auxiliary extent never gets a page.
     if (!is_auxiliary_block(key.first_block)) {
       const int64_t entry_count =
@@ -159,7 +165,7 @@ VersionSummary& ExtentCache::edit_summary(const CachedExtent& extent, DirectoryE
 }
 
 void ExtentCache::update_summary(const CachedExtent& extent, DirectoryEntry& entry,
-                                 bool may_collect_tombstones) const {
+                                 uint32_t collectable_count) const {
   const SnapshotCuts cuts = get_cuts(extent.key);
   if (cuts.empty() && !entry.has_summary && extent.history == nullptr) return;
   const MapVersion changed_version = get_map_version(extent.contents.find_highest_version());
@@ -174,7 +180,7 @@ void ExtentCache::update_summary(const CachedExtent& extent, DirectoryEntry& ent
   summary.record.block_count = extent.history == nullptr ? 0 : extent.history->get_block_count();
   summary.record.changed_version = changed_version;
   summary.page_count = std::max<uint32_t>(summary.pages.size(), extent.get_page_count() - 1);
-  summary.may_collect_tombstones = may_collect_tombstones;
+  summary.collectable_count = collectable_count;
 }
 
 void ExtentCache::edit_extent(CachedExtent& extent, auto&& edit) {
@@ -185,9 +191,10 @@ void ExtentCache::edit_extent(CachedExtent& extent, auto&& edit) {
   entry.digest = extent.contents.get_digest();
   entry.block_count = static_cast<uint16_t>(extent.contents.get_block_count());
   set_has_tombstones(directory, extent.key, entry, !extent.contents.get_tombstones().empty());
-  const WriteVersion tombstone_version = find_oldest_collectable_tombstone(extent);
-  directory.min_tombstone_version = std::min(directory.min_tombstone_version, tombstone_version);
-  update_summary(extent, entry, tombstone_version != UINT64_MAX);
+  const CollectableTombstones tombstones = find_collectable_tombstones(extent);
+  directory.min_tombstone_version =
+      std::min(directory.min_tombstone_version, tombstones.min_version);
+  update_summary(extent, entry, tombstones.entry_count);
   update_totals(directory, extent.key, entry, 1);
 }
 
@@ -311,10 +318,19 @@ void ExtentCache::prune_history(CachedExtent& extent) {
 }
 
 void ExtentCache::collect_tombstones(CachedExtent& extent, WriteVersion floor) {
+  const std::vector<HistoryEntry> history = remove_history_tombstones(extent.get_history(), floor);
+  if (history.size() != extent.get_history().size()) {
+    ++extent.change_count;
+    edit_extent(extent, [&](const DirectoryEntry& /*entry*/) {
+      extent.history->replace_entries({}, history);
+    });
+  }
   ExpandedExtent entries = extent.contents.expand_entries();
   for (uint32_t index = 0; index < kBlocksPerExtent; ++index) {
     BlockEntry& entry = entries[index];
-    if (!entry.has_data() && entry.version <= floor && is_collectable_tombstone(extent, index)) {
+    if (!entry.has_data() && entry.version <= floor &&
+        (extent.get_history({index, index + 1}).empty() ||
+         !is_rule_enabled("pool.keep_tombstone_above_history"))) {
       entry = {};
     }
   }

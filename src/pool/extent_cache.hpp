@@ -79,7 +79,7 @@ class ExtentCache {
   }
 
   // These require a resident extent.
-  // Keeps those that hide an entry of the history.
+  // Also those of the history. Keeps those that hide older data.
   void collect_tombstones(CachedExtent& extent, WriteVersion floor);
   // Drops the entries that no snapshot needs.
   void prune_history(CachedExtent& extent);
@@ -109,7 +109,7 @@ class ExtentCache {
                      int64_t sign);
   VersionSummary& edit_summary(const CachedExtent& extent, DirectoryEntry& entry) const;
   void update_summary(const CachedExtent& extent, DirectoryEntry& entry,
-                      bool may_collect_tombstones) const;
+                      uint32_t collectable_count) const;
   void assign_entries(CachedExtent& extent, const ExpandedExtent& entries);
   // Applies `operation`, unless it is null, and prunes the blocks of `range`.
   void edit_versions(CachedExtent& extent, IndexRange range, const BlockOperation* operation);

@@ -25,7 +25,7 @@ bool is_cleared(const DirectoryEntry& entry) {
 
 bool may_collect_tombstones(const ExtentDirectory& directory, const ExtentKey& key) {
   const auto summary = directory.summaries.find(key);
-  return summary == directory.summaries.end() || summary->second.may_collect_tombstones;
+  return summary == directory.summaries.end() || summary->second.collectable_count != 0U;
 }
 
 }  // namespace

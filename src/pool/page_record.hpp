@@ -16,7 +16,8 @@ struct VersionSummary {
   HistoryRecord record;
   std::vector<HistoryPage> pages;  // The stored ones, in the order of their ranges.
   uint32_t page_count = 0;         // At least theirs, and at least History::get_page_count.
-  bool may_collect_tombstones = true;
+  // CollectableTombstones::entry_count. It is unknown until the first load after a restart.
+  std::optional<uint32_t> collectable_count;
 
   [[nodiscard]] bool has_history() const { return record.digest != 0; }
 };

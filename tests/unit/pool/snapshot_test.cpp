@@ -100,6 +100,60 @@ TEST_F(PoolSnapshots, TombstonesAboveAHistoryAskForNoFloor) {
   });
 }
 
+// Block 0 of each extent has data in the first snapshot, and the other blocks never have any.
+TEST_F(PoolSnapshots, TrimsOfUnallocatedBlocksBetweenSnapshotsKeepNoSpace) {
+  check_rules({"pool.collect_history_tombstones", "pool.count_history_tombstones"}, [this] {
+    constexpr uint64_t kExtentCount = 4;
+    const auto get_floor_flag = [this] {
+      const TestWrite write{
+          {TestHome::make_put(kExtentCount * kBlocksPerExtent, 1, snapshots->allocate_version())}};
+      return home->write_to(1, write).flags & kPoolNeedsFloors;
+    };
+    const WriteVersion version = snapshots->allocate_version();
+    for (uint64_t extent = 0; extent < kExtentCount; ++extent) {
+      write_blocks(extent * kBlocksPerExtent, 1, version);
+    }
+    run_for(100ms);
+    const uint64_t capacity = get_metrics(1).capacity_bytes;
+    std::vector<MapVersion> cuts;
+    for (int count = 0; count < 3; ++count) {
+      cuts.push_back(snapshots->create_snapshot());
+      for (uint64_t extent = 0; extent < kExtentCount; ++extent) {
+        trim_blocks(extent * kBlocksPerExtent, kBlocksPerExtent);
+      }
+    }
+    EXPECT_NE(get_floor_flag(), 0);
+    const WriteVersion floor = snapshots->allocate_version();
+    for (uint64_t extent = 0; extent < kExtentCount; ++extent) {
+      ASSERT_EQ(home->write_all(extent * kBlocksPerExtent, {.version_floor = floor}),
+                PoolStatus::kOk);
+    }
+    run_for(100ms);
+    EXPECT_EQ(get_floor_flag(), 0);
+    EXPECT_GE(get_metrics(1).capacity_bytes + kBlockSize, capacity);
+    expect_snapshot(cuts[0], 0, {version, 0});
+    expect_snapshot(cuts[1], 0, {0, 0});
+    expect_snapshot(cuts[2], 0, {0, 0});
+    expect_versions(0, {0, 0});
+  });
+}
+
+TEST_F(PoolSnapshots, LateWriteBelowATombstoneOfTheHistoryStaysHidden) {
+  const WriteVersion floor = trim_blocks(0, 1);
+  snapshots->create_snapshot();
+  const WriteVersion late_version = snapshots->allocate_version();
+  const MapVersion older = snapshots->create_snapshot();
+  trim_blocks(0, 1);
+  const MapVersion newer = snapshots->create_snapshot();
+  trim_blocks(0, 1);
+  ASSERT_EQ(home->write_all(0, {.version_floor = floor}), PoolStatus::kOk);
+  run_for(100ms);
+  EXPECT_GT(test_hooks.probe_counts["pool.collect_tombstones"], 0);
+  write_blocks(0, 1, late_version);
+  expect_snapshot(older, 0, {late_version});
+  expect_snapshot(newer, 0, {0});
+}
+
 TEST_F(PoolSnapshots, DeletionInAnyOrderReturnsTheSpace) {
   std::array order{0, 1, 2};
   do {

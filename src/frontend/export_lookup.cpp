@@ -39,12 +39,13 @@ Result<VolumeSnapshot> find_snapshot_export(const VolumeView& view, std::string_
   const ClusterMap& map = view.get_map();
   Result<VolumeSnapshot> snapshot = get_readable_snapshot(view, name);
   for (const auto& [id, attachment] : *map.attachments) {
-    if (attachment.host_id != view.get_host_id() || attachment.export_name != name) continue;
+    if (attachment.export_name != name) continue;
     const VolumeSnapshot attached =
         find_snapshot(map, attachment.volume_id, attachment.cut_version);
-    if (!snapshot && attached.snapshot != nullptr) {
+    if (!snapshot && attached.snapshot != nullptr && attachment.host_id == view.get_host_id()) {
       snapshot = get_readable_snapshot(view, attached.get_name());
-    } else if (snapshot && *snapshot != attached) {
+    } else if (snapshot && *snapshot != attached &&
+               may_return_as(attachment, map.find_host(view.get_host_id()), snapshot->volume->id)) {
       return make_error(EACCES,
                         "name {:?} has passed to another snapshot since a client opened it; {}",
                         name, describe_detachment(map, attachment));

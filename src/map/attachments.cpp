@@ -122,17 +122,6 @@ void supersede_older_writers(MapEditor& editor, const Attachment& writer) {
   for (const Attachment& attachment : superseded) editor.put_attachment(attachment);
 }
 
-// Whether the client of `attachment` may return as a client of `host`, or, if that is null, of an
-// administrator. A host that had its grant before the attachment's host was deleted is another one.
-bool may_return_as(const Attachment& attachment, const Host* host) {
-  if (attachment.host_id != kDeletedHostId) {
-    return attachment.host_id == (host != nullptr ? host->id : 0);
-  }
-  if (host == nullptr) return true;
-  const Grant* grant = host->find_grant(attachment.volume_id);
-  return grant != nullptr && grant->since_version >= attachment.host_deletion_version;
-}
-
 // Whether the client may repeat a write from before `host` last lacked write access: before its
 // grant, its key or its last fence. Another writer may have written since.
 bool is_opened_before_access(const Attachment& attachment, const Host* host) {
@@ -163,6 +152,16 @@ bool is_interrupted(const ClusterMap& map, const Attachment& attachment) {
 
 bool is_pinned(const Attachment& attachment) { return is_pinned_name(attachment.export_name); }
 
+// A host that had its grant before the attachment's host was deleted is another one.
+bool may_return_as(const Attachment& attachment, const Host* host, VolumeId volume_id) {
+  if (attachment.host_id != kDeletedHostId) {
+    return attachment.host_id == (host != nullptr ? host->id : 0);
+  }
+  if (host == nullptr) return true;
+  const Grant* grant = host->find_grant(volume_id);
+  return grant != nullptr && grant->since_version >= attachment.host_deletion_version;
+}
+
 std::vector<const Attachment*> list_attachments(const ClusterMap& map, VolumeId volume_id) {
   std::vector<const Attachment*> attachments;
   for (const auto& [id, attachment] : *map.attachments) {
@@ -188,7 +187,8 @@ std::vector<const Attachment*> list_named_attachments(const ClusterMap& map,
 std::vector<const Attachment*> list_outdated_attachments(const ClusterMap& map, const Host& host) {
   std::vector<const Attachment*> outdated;
   for (const auto& [id, attachment] : *map.attachments) {
-    if (is_pinned(attachment) || attachment.cut_version != 0 || !may_return_as(attachment, &host))
+    if (is_pinned(attachment) || attachment.cut_version != 0 ||
+        !may_return_as(attachment, &host, attachment.volume_id))
       continue;
     const Volume* volume = map.find_volume(attachment.volume_id);
     if (is_opened_before_access(attachment, &host) ||
@@ -235,7 +235,8 @@ Result<MapVersion> check_attachment(const ClusterMap& map, const Attachment& att
   MapVersion open_version = get_open_version(attachment);
   if (attachment.cut_version != 0) return open_version;  // No acceptance changes a snapshot.
   for (const Attachment* other : list_attachments(map, volume.id)) {
-    if (other->export_name != attachment.export_name || !may_return_as(*other, host)) continue;
+    if (other->export_name != attachment.export_name || !may_return_as(*other, host, volume.id))
+      continue;
     if (is_opened_before_recovery(volume, get_open_version(*other))) {
       return make_outdated_error(map, *other, "an accepted loss of the volume's data");
     }

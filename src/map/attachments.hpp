@@ -31,6 +31,10 @@ bool is_interrupted(const ClusterMap& map, const Attachment& attachment);
 // Whether its export name is a pinned one (map/pinned_name.hpp). Such an attachment leaves no mark.
 bool is_pinned(const Attachment& attachment);
 
+// Whether the client of `attachment` may reconnect to `volume_id` as a client of `host`, or, if
+// that is null, of an administrator.
+bool may_return_as(const Attachment& attachment, const Host* host, VolumeId volume_id);
+
 // Returns the map version since which the client may have had the volume open.
 constexpr MapVersion get_open_version(const Attachment& attachment) {
   return attachment.first_version != 0 ? attachment.first_version : attachment.since_version;

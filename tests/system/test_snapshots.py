@@ -251,6 +251,47 @@ def test_an_attached_snapshot_is_neither_deleted_nor_replaced(cluster):
     assert_contents(cluster, "disk@nightly", data)
 
 
+@pytest.mark.parametrize("replaces_volume", [False, True])
+def test_the_mark_of_a_deleted_host_refuses_a_reused_name_to_later_grants(cluster, replaces_volume):
+    def create_snapshot_and_host(host_name):
+        cluster.run_command("snapshot", "create", "disk@nightly")
+        config_path = cluster.create_host(host_name)
+        cluster.run_command("host", "grant", host_name, "disk", "--read-only", "--snapshots")
+        return config_path
+
+    cluster.create_volume("disk", MIB)
+    with run_agent(create_snapshot_and_host("old")) as get_uri:
+        interrupted_disk = Disk(get_uri("disk@nightly"))
+    with pytest.raises(nbd.Error):
+        interrupted_disk.read(BLOCK_SIZE)
+    cluster.run_command("host", "delete", "old", "--detach")
+    cluster.run_command("snapshot", "delete", "disk@nightly")
+    if replaces_volume:
+        cluster.run_command("volume", "delete", "disk")
+        cluster.create_volume("disk", MIB)
+    with run_agent(create_snapshot_and_host("new")) as get_uri:
+        with pytest.raises(nbd.Error, match="server policy"):
+            Disk(get_uri("disk@nightly"))
+        cluster.run_command("volume", "detach", "disk@nightly")
+        assert Disk(get_uri("disk@nightly")).read(MIB) == bytes(MIB)
+
+
+def test_trims_of_an_empty_volume_between_snapshots_leave_the_pool_usable(start_cluster):
+    """The other volume's dirty blocks delay the collection of tombstones."""
+    cluster = start_cluster(controllers=2, pool_nodes=2, pool_capacity="200M", slices=16)
+    create_filled_volume(cluster, "other", 8 * MIB)
+    cluster.create_volume("disk", 2048 * MIB)
+    disk = open_disk(cluster, "disk")
+    for index in range(6):
+        for cookie in [disk.handle.aio_trim(16 * MIB, offset)
+                       for offset in range(0, disk.size, 16 * MIB)]:
+            disk.wait_for_request(cookie)
+        cluster.run_command("snapshot", "create", f"disk@s{index}")
+    wait_until(lambda: all(node["capacity_bytes"] > 128 * MIB
+                           for node in cluster.get_status()["pool_nodes"]), "the full capacity")
+    assert_contents(cluster, "other", overwrite_volume(cluster, "other"))
+
+
 def test_a_host_needs_a_grant_for_snapshots(cluster):
     data = create_filled_volume(cluster, "disk", MIB)
     cluster.run_command("snapshot", "create", "disk@first")

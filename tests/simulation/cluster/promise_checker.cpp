@@ -420,7 +420,7 @@ bool PromiseChecker::is_error_justified(const HostRequest& request) const {
       return closed_sessions_.contains(request.session_id);
     case ENOSPC:
       if (environment_.options.may_fill_file_system) {
-        // A repeated FUA trim is answered by a flush.
+        // A repeated FUA trim is answered by a flush, which also destages its slice's other blocks.
         return request.type == RequestType::kWrite || request.type == RequestType::kFlush ||
                is_partial_trim || request.is_fua;
       }

@@ -50,6 +50,7 @@ With 3,000 hosts, shard-bound, the rate rose from 37 k to 110 and 118 k ops/s, a
 | The shard adds its own input delay to a challenge's timeout | It removed all timeouts with 3,000 hosts, but cannot see a queue in the network or in the host. The host's estimate replaced it. |
 | A congestion window per connection, which shrinks at replies above 400 ms | Simulated, 3.00 against 3.04 payloads, and with contended blocks 3.15 against 4.43. It cannot go below the initial credit without losing the batching. |
 | Counting a forwarded request's whole latency | No change |
+| Challenge timeouts from the estimate for connections' timeouts | That halves every 8 s, and did not decay in an idle host. 45 s after a stall of 5 s, a stopped host's held write delayed another by 7.9 s instead of 0.2. A slow reply now counts as its latency less its age, and a host's timer runs until both estimates have decayed. |
 | TCP after one late reply | One lost datagram then kept the next ten requests on TCP. |
 
 ## A trade-off

@@ -16,8 +16,14 @@ class CongestionEstimate {
   explicit CongestionEstimate(uint64_t min_ticks) : min_ticks_(min_ticks), ticks_(min_ticks) {}
 
   [[nodiscard]] uint64_t get_ticks() const { return ticks_; }
+  // The time that a request probably spends in a queue now. A slow reply counts with its latency
+  // less its age, because it may have been the end of a stall.
+  [[nodiscard]] uint64_t get_queue_ticks() const { return queue_ticks_; }
+  // Whether further ticks would change nothing.
+  [[nodiscard]] bool has_decayed() const { return ticks_ == min_ticks_ && queue_ticks_ == 0; }
 
   void record_reply(uint64_t latency_ticks) {
+    queue_ticks_ = std::clamp(latency_ticks, queue_ticks_, kMaxFactor * min_ticks_);
     if (timeout_age_ticks_)
       max_latency_ticks_ = std::max(max_latency_ticks_.value_or(0), latency_ticks);
     raise_estimate(latency_ticks);
@@ -32,6 +38,7 @@ class CongestionEstimate {
   }
 
   void handle_tick() {
+    if (queue_ticks_ != 0) --queue_ticks_;
     // By then, a congested connection would have had a slow reply or another timeout.
     if (timeout_age_ticks_ && ++*timeout_age_ticks_ >= 3 * ticks_ && max_latency_ticks_) {
       ticks_ = std::min(ticks_, std::max(ticks_before_timeouts_, 2 * *max_latency_ticks_));
@@ -54,6 +61,7 @@ class CongestionEstimate {
 
   uint64_t min_ticks_;
   uint64_t ticks_;
+  uint64_t queue_ticks_ = 0;
   uint64_t quiet_tick_count_ = 0;
   // These describe the timeouts that later replies may still show to have had another cause.
   uint64_t ticks_before_timeouts_ = 0;

@@ -28,8 +28,8 @@ void Router::add_evidence(const ClientOperation& operation, IoRequest& header) {
   header.shard_time = times.get_time(operation.home);
   header.timeout_count = operation.timeout_count;
   // Behind a backlog, a confirmation takes as long as any request.
-  const Duration latency = retry_interval_ * static_cast<int64_t>(congestion_.get_ticks());
-  if (congestion_.get_ticks() > silence_ticks_ && latency >= kChallengeTimeout &&
+  const Duration latency = retry_interval_ * static_cast<int64_t>(congestion_.get_queue_ticks());
+  if (congestion_.get_queue_ticks() > silence_ticks_ && latency >= kChallengeTimeout &&
       is_rule_enabled("client.extend_challenge_timeout")) [[unlikely]] {
     header.timeout_count +=
         std::bit_width(static_cast<uint64_t>(latency * 3 / 2 / kChallengeTimeout));

@@ -244,7 +244,7 @@ void Router::handle_tick() {
     stalled_tick_count_ = 0;
     shortage_start_tick_.reset();
     close_map_channel();
-    if (tick_ - active_tick_ > kIdleTickCount) return timer_.reset();
+    if (tick_ - active_tick_ > kIdleTickCount && congestion_.has_decayed()) return timer_.reset();
   } else {
     active_tick_ = tick_;
   }

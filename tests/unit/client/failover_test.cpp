@@ -100,6 +100,41 @@ TEST_F(FailoverTest, SilentHomeIsBypassedUntilItRepliesAgain) {
   EXPECT_EQ(cluster.requests.back().node, 1U);
 }
 
+class StalledHostTest : public FailoverTest {
+ protected:
+  void complete_slow_write() {
+    EXPECT_EQ(wait_for_completion(submit(kRead, 0, 512)), 0);
+    world.get_network().set_link_speed("host", 300ms, 0);
+    EXPECT_EQ(wait_for_completion(submit(kWrite, 0, kBlockSize)), 0);
+    world.get_network().heal();
+  }
+
+  uint32_t get_next_timeout_count() {
+    EXPECT_EQ(wait_for_completion(submit(kWrite, 0, kBlockSize)), 0);
+    return cluster.requests.back().header.timeout_count;
+  }
+};
+
+TEST_F(StalledHostTest, ChallengeTimeoutIsExtendedOnlyForAsLongAsTheStallLasted) {
+  const Timestamp start_time = world.get_time();
+  complete_slow_write();
+  const Duration stall_time = world.get_time() - start_time;
+  EXPECT_NE(get_next_timeout_count(), 0U);
+  world.run_for(stall_time);
+  EXPECT_EQ(get_next_timeout_count(), 0U);
+}
+
+TEST_F(StalledHostTest, IdleHostRestoresItsTimeoutAndThenStopsItsTimer) {
+  complete_slow_write();
+  world.run_for(60s);
+  const uint64_t event_count = world.get_event_count();
+  world.run_for(60s);
+  EXPECT_EQ(world.get_event_count(), event_count);
+  const TestRequest& write = submit_held_write();
+  world.get_network().block("controller-1", "host");
+  EXPECT_EQ(wait_for_completion(write, 500ms), 0);
+}
+
 TEST_F(FailoverTest, CongestedHostExtendsItsTimeoutAndThenRestoresIt) {
   EXPECT_EQ(wait_for_completion(submit(kRead, 0, 512)), 0);
   // A round trip is now longer than the initial timeout of 400 ms.

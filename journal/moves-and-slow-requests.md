@@ -33,4 +33,18 @@ Admission refuses parts and forwarded requests without a ticket. In the simulato
 beside 40 hosts that wrote 64 KiB each. A part of that size did complete in three variants of the test, probably because a write's steps leave gaps in the class.
 
 A ticket would need the other shard to keep the payload. Instead, younger requests may use only the first half of the class until the oldest refused one returns.
-Closing the class to them would let requests that wait for an offline node block all others. So a forwarded write of more than half the class, 18 MiB, has no guarantee.
+Closing the class to them would let requests that wait for an offline node block all others.
+
+That left forwarded writes of more than half their class, 18 MiB, without a turn. The cause was that "half" stood for "what leaves room for the largest request",
+which holds only in the other classes.
+
+| Option | Verdict |
+|---|---|
+| A class of 64 MiB | Not built. It adds 28 MiB to a shard's bound. |
+| Admit the oldest request beyond the limit | Not built. It adds 14 MiB. |
+| Restrict only the younger requests to 4 MiB | Not built. Older ones that wait for an offline node keep 18 MiB, and all others would then wait too. |
+| One *shared size* per class, which also bounds the waiting requests | Chosen. It is 4 MiB for forwarded requests. |
+
+Reading the rule showed two more gaps. A younger request could always take an empty class, so one host's stream of large writes starved another's. And 500 ms
+are too short to send 32 MiB again on a slow link, so the time now grows with the size and the host's latency; no test covers that. The price is that the class
+is idle for up to one back-off, 160 ms, between two large writes of different hosts.

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/test_hooks.hpp"
+#include "controller/request/challenge_table.hpp"
 
 namespace symblock {
 namespace {
@@ -26,12 +27,26 @@ constexpr uint32_t kStallTickCount = 10;
 constexpr uint32_t kStalledVolumeTickCount = 100;
 // A refused part returns after one tick, and a forwarded request after its host's back-off.
 constexpr uint32_t kPriorityTickCount = 50;
+// Its payload is sent again too, which gets one more tick for each such size.
+constexpr uint32_t kPrioritySizePerTick = 256 * 1024;
+
+// IoRequest::timeout_count grows with the latency of the host.
+uint32_t get_priority_tick_count(const IoRequest& header, uint32_t size) {
+  return (kPriorityTickCount << std::min<uint32_t>(header.timeout_count,
+                                                   ChallengeTable::kMaxTimeoutCount)) +
+         size / kPrioritySizePerTick;
+}
 
 }  // namespace
 
 MemoryBudget::MemoryBudget(MemoryBudgetHandler& handler, uint32_t divisor) : handler_(handler) {
   for (size_t index = 0; index < kMemoryClassCount; ++index) {
     pools_[index].limit = (kClassLimits[index] << 20) / (index == 0 ? 1 : divisor);
+    pools_[index].shared_size = pools_[index].limit / 2;
+  }
+  if (is_rule_enabled("leave_memory_for_largest_request")) {
+    Pool& pool = get_pool(MemoryClass::kForwarded);
+    pool.shared_size = pool.limit - kMaxRequestSize / divisor;
   }
   // A reservation holds its memory for a round trip, and a small request for far less. With all of
   // the class reserved, every request would become a ticket, and those would reserve it again.
@@ -52,31 +67,32 @@ bool MemoryBudget::Pool::has_space(uint32_t size) const {
 
 bool MemoryBudget::is_transfer_limited(const Pool& pool, const MemoryAccount& account,
                                        uint32_t size) {
-  return account.transfer_size >= kMaxTransferSize && pool.is_above_half(size) &&
+  return account.transfer_size >= kMaxTransferSize && pool.exceeds_shared_size(size) &&
          account.channel.get_peer().kind == PeerKind::kHost && is_rule_enabled("bound_memory") &&
          is_rule_enabled("limit_transfers");
 }
 
 bool MemoryBudget::is_volume_limited(const Pool& pool, VolumeId volume_id, uint32_t size) {
-  return pool.is_above_half(size) && pool.used_size != 0 &&
+  return pool.exceeds_shared_size(size) && pool.used_size != 0 &&
          pool.stalled_volumes.contains(volume_id);
 }
 
-bool MemoryBudget::can_admit_above_half(Pool& pool, const MemoryAccount& account, uint32_t size,
-                                        const IoRequest& header) {
+bool MemoryBudget::can_admit_above_shared_size(Pool& pool, const MemoryAccount& account,
+                                               uint32_t size, const IoRequest& header) {
   if (is_volume_limited(pool, header.volume_id, size) || is_transfer_limited(pool, account, size)) {
     return false;
   }
   const bool must_yield = pool.priority_tick_count != 0 &&
-                          header.logical_time > pool.priority_time && pool.is_above_half(size) &&
-                          pool.used_size != 0;
+                          header.logical_time > pool.priority_time &&
+                          pool.exceeds_shared_size(size) &&
+                          (pool.used_size != 0 || is_rule_enabled("keep_empty_class_for_oldest"));
   const bool can_admit = !must_yield && pool.has_space(size) &&
                          (!pool.is_blocked || !is_rule_enabled("admit_in_turn"));
   pool.was_full |= !can_admit;
-  if (account.channel.get_peer().kind != PeerKind::kHost && !must_yield && size <= pool.limit / 2 &&
+  if (account.channel.get_peer().kind != PeerKind::kHost && !must_yield &&
       is_rule_enabled("admit_oldest_peer_request")) {
     pool.priority_time = header.logical_time;
-    pool.priority_tick_count = can_admit ? 0 : kPriorityTickCount;
+    pool.priority_tick_count = can_admit ? 0 : get_priority_tick_count(header, size);
   }
   return can_admit;
 }
@@ -167,7 +183,7 @@ void MemoryBudget::close_account(MemoryAccount& account) {
 
 void MemoryBudget::finish_batch() {
   if (ticket_count_ == 0 &&
-      std::ranges::none_of(pools_, [](const Pool& pool) { return pool.is_above_half(0); })) {
+      std::ranges::none_of(pools_, [](const Pool& pool) { return pool.exceeds_shared_size(0); })) {
     return;
   }
   measure_outputs();
@@ -301,7 +317,7 @@ void MemoryBudget::return_waiting_requests(MemoryClass memory_class) {
   uint64_t waiting_size = 0;
   for (Request* request : requests) {
     waiting_size += get_request_size(memory_class, request->reply.cost);
-    if (waiting_size <= pool.limit / 2) continue;
+    if (waiting_size <= pool.shared_size) continue;
     record_probe("controller.stalled_request_returned");
     pool.stalled_volumes[request->header.volume_id] = tick_ + kStalledVolumeTickCount;
     handler_.return_request(*request);

@@ -75,7 +75,8 @@ class MemoryBudget {
   [[nodiscard]] uint64_t get_used_size() const;
   [[nodiscard]] size_t get_ticket_count() const { return ticket_count_; }
   [[nodiscard]] bool is_half_full(MemoryClass memory_class, uint32_t added_size = 0) const {
-    return get_pool(memory_class).is_above_half(added_size);
+    const Pool& pool = get_pool(memory_class);
+    return pool.used_size + added_size > pool.limit / 2;
   }
 
   void record_request(MemoryAccount& account) const { account.request_tick = tick_; }
@@ -83,8 +84,8 @@ class MemoryBudget {
   [[nodiscard]] bool can_admit(const MemoryAccount& account, const Reservation& reservation,
                                const IoRequest& header) {
     Pool& pool = get_pool(reservation.memory_class);
-    return (!pool.is_blocked && !pool.is_above_half(reservation.size)) ||
-           can_admit_above_half(pool, account, reservation.size, header);
+    return (!pool.is_blocked && !pool.exceeds_shared_size(reservation.size)) ||
+           can_admit_above_shared_size(pool, account, reservation.size, header);
   }
   // Returns false if the request must get kRetry instead.
   bool try_add_ticket(MemoryAccount& account, const ReplyTarget& reply, Reservation reservation);
@@ -132,11 +133,15 @@ class MemoryBudget {
   using TicketQueue = IntrusiveList<Ticket, &Ticket::queue_hook>;
 
   struct Pool {
-    [[nodiscard]] bool is_above_half(uint32_t size) const { return used_size + size > limit / 2; }
+    [[nodiscard]] bool exceeds_shared_size(uint32_t size) const {
+      return used_size + size > shared_size;
+    }
     [[nodiscard]] bool has_space(uint32_t size) const;
 
     uint64_t used_size = 0;
     uint64_t limit = 0;
+    // What any request may use: at most half of `limit`. The largest request fits beside it.
+    uint64_t shared_size = 0;
     uint64_t reserved_size = 0;  // A part of used_size.
     uint64_t max_reserved_size = UINT64_MAX;
     bool is_blocked = false;     // A ticket waits for space, so no other request may take any.
@@ -145,12 +150,12 @@ class MemoryBudget {
     uint64_t closed_size = 0;    // The admitted requests of closed connections.
     FairQueue<Ticket> tickets;
     // Of the oldest request of another shard that has not fitted. It has no ticket, so younger ones
-    // may use only the first half until it returns, or for the remaining ticks.
+    // may use only shared_size until it returns, or for the remaining ticks.
     LogicalTime priority_time = 0;
     uint32_t priority_tick_count = 0;
     // By channel: tickets whose turn came while their connection had much to transfer.
     std::map<ChannelId, TicketQueue> postponed_tickets;
-    // By volume, the tick until which it may use only the first half of the pool.
+    // By volume, the tick until which it may use only shared_size.
     std::map<VolumeId, uint32_t> stalled_volumes;
   };
 
@@ -160,8 +165,8 @@ class MemoryBudget {
   }
   static bool is_transfer_limited(const Pool& pool, const MemoryAccount& account, uint32_t size);
   static bool is_volume_limited(const Pool& pool, VolumeId volume_id, uint32_t size);
-  static bool can_admit_above_half(Pool& pool, const MemoryAccount& account, uint32_t size,
-                                   const IoRequest& header);
+  static bool can_admit_above_shared_size(Pool& pool, const MemoryAccount& account, uint32_t size,
+                                          const IoRequest& header);
   void start_transfer(MemoryAccount& account);
   void record_progress(MemoryAccount& account) const;
   // Returns whether the account has unsent replies.

@@ -1,7 +1,6 @@
 // Parts and forwarded requests get no tickets, and must not starve beside smaller ones.
 #include <gtest/gtest.h>
 
-#include "simulation/scenarios/expected_failure.hpp"
 #include "simulation/scenarios/scenario.hpp"
 
 namespace symblock::simulation {
@@ -33,7 +32,9 @@ uint64_t find_extent_after_other_home(Scenario& scenario, const SimulatedNode& n
 enum class PeerRequestKind : uint8_t { kPart, kForwarded };
 
 // Host 0 writes `block_count` blocks at one home, while the other hosts keep its class full.
-void write_beside_small_writes(Scenario& scenario, PeerRequestKind kind, uint64_t block_count) {
+void write_beside_small_writes(Scenario& scenario, PeerRequestKind kind, uint64_t block_count,
+                               size_t other_writer_count = kSmallWriterCount,
+                               uint64_t other_block_count = kSmallWriteBlockCount) {
   SimulatedNode& home = scenario.get_home();
   // The writes of one volume would all commit together, and leave the class empty.
   std::vector<std::pair<Volume, uint64_t>> extents;
@@ -60,9 +61,9 @@ void write_beside_small_writes(Scenario& scenario, PeerRequestKind kind, uint64_
   }
   RequestPointer large_write;
   for (Duration time{0}; !large_write || !large_write->is_complete; time += 1ms) {
-    for (size_t index = 1; index <= kSmallWriterCount; ++index) {
+    for (size_t index = 1; index <= other_writer_count; ++index) {
       if (time < index * 3ms || !scenario.get_host(index).get_pending_requests().empty()) continue;
-      submit_write(index, kSmallWriteBlockCount);
+      submit_write(index, other_block_count);
     }
     if (time == 300ms) large_write = submit_write(0, block_count);
     Scenario::require(time < 3s, "the large write within 2.7 s");
@@ -90,12 +91,25 @@ TEST(PeerAdmission, LargeForwardedWriteDoesNotStarve) {
             "script: expected the large write within 2.7 s");
 }
 
-// Expected to fail: younger requests may keep the first half of the class.
 TEST(PeerAdmission, ForwardedWriteOfMoreThanHalfItsClassDoesNotStarve) {
   const auto script = [](Scenario& scenario) {
     write_beside_small_writes(scenario, PeerRequestKind::kForwarded, kBlocksPerExtent);
   };
-  expect_known_failure("the large write within 2.7 s", script, make_peer_admission_options());
+  run_scenario({}, script, make_peer_admission_options());
+  EXPECT_EQ(
+      run_script(script, make_peer_admission_options(), 1, "leave_memory_for_largest_request"),
+      "script: expected the large write within 2.7 s");
+}
+
+// Each write of the other host finds the class empty.
+TEST(PeerAdmission, ForwardedWriteDoesNotStarveBesideOnesThatFillItsClass) {
+  const auto script = [](Scenario& scenario) {
+    write_beside_small_writes(scenario, PeerRequestKind::kForwarded, kBlocksPerExtent, 1,
+                              kBlocksPerExtent);
+  };
+  run_scenario({}, script, make_peer_admission_options());
+  EXPECT_EQ(run_script(script, make_peer_admission_options(), 1, "keep_empty_class_for_oldest"),
+            "script: expected the large write within 2.7 s");
 }
 
 }  // namespace

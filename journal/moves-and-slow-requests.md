@@ -23,9 +23,40 @@ Splits and copies already end with the home's report, so only swaps needed a req
 
 **Costs.** A swap takes two map versions instead of one, unless the slice's last change was a copy or its home is draining. The home waits for its oldest write
 instead of all earlier ones, because an overloaded home has the longest queue and needs its moves most. The wait's timeout of 5 s keeps a stuck write from blocking the balancer.
-A request that takes longer can therefore still starve, which `RequestedSwap.LetsAWriteCompleteWhoseConfirmationTakes7Seconds` shows.
 
 **Result.** The same write completed in 0.5 to 1.1 s, six times of six, on four cores of a busy machine.
+
+## Waits that double
+
+With fixed times, a request starved if it took more than 5 s by itself, or if its host's round trip exceeded the interval. Both times now double, and only for a slice that restarts requests.
+
+| Option | Verdict |
+|---|---|
+| Double the interval with every consecutive move | Not built. It needs no knowledge of requests, and so slows every series of moves. |
+| Wait as long as the oldest request is old | Not built. A write that has been stuck for an hour would stop its slice's first move for an hour. |
+| Count the moves since the request's logical time | Not built. The first write of an idle host has a time from weeks ago. |
+| A count in the map | Not built. It changes a stored format. |
+| Each shard counts its consecutive timeouts of a slice | Chosen for the wait. It covers writes, parts and flushes without a message. A slice that visits *n* shards needs up to *n* times as many moves. |
+| The host counts a write's restarts | Chosen for the interval, because the home does not have that write. |
+
+The count is evaluated before admission, since a host may reroute a large write each time before it sends the payload. It is the host's claim, so it needs a write grant and has a maximum.
+
+**Results** in the simulator. A write whose confirmation takes 7 s, and a flush whose pool writes do, complete with the doubled wait alone. For a host with a round trip of 400 ms,
+and moves with a copy at an interval of 100 ms, the write's duration in three seeds was:
+
+| | 3 controllers | 6 controllers, visited in turn |
+|---|---|---|
+| Fixed interval | Above 40 s | Above 40 s |
+| Doubled by writes that reach the home | 9.5 to 12.7 s | Above 40 s |
+| Also by those that reach another shard | 9.5 to 13.4 s | 11.8 to 12.8 s |
+
+**A wrong guess** was that the first version had no effect, because the write was pending after 40 moves. The host had spent those 5 s on connection attempts that timed out.
+With a round trip of 2 s it completed no write in 60 s even without moves, so no test has such a host.
+
+Restarts add up while the first attempts are still in transit. A 4 MiB write with a round trip of 0.8 s completed after 26 s, and its slice then stayed for all 64 s.
+So the home forgets the count once it has logged or confirmed that write.
+
+**Cost.** A write that stays stuck makes a shard's moves of its slice take 5, 5, 10 and 20 s, and so on. Takeovers, repairs and drains still do not wait.
 
 ## Requests without a ticket
 

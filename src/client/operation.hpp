@@ -37,7 +37,8 @@ struct ClientOperation : OperationHook {
   uint32_t attempt_count = 0;
   uint32_t unsent_attempt_count = 0;  // Those whose connection never had a socket.
   uint32_t forwarder_timeout_count = 0;
-  uint32_t timeout_count = 0;        // As in IoRequest.
+  uint16_t timeout_count = 0;        // As in IoRequest.
+  uint16_t restart_count = 0;        // Likewise.
   MapVersion first_map_version = 0;  // Of the first attempt.
   MapVersion sent_map_version = 0;
   ShardId home;                  // As of the last routing.

@@ -202,6 +202,8 @@ void Router::send_operation(Link& link, Flow& flow, bool has_reservation) {
   flow.outstanding_cost += attempt.cost;
   flow.needs_credit = flow.outstanding_cost >= flow.credit;
   operation.sent_tick = tick_;
+  if (operation.sent_map_version != 0) [[unlikely]]
+    count_restart(operation);
   operation.sent_map_version = map_->version;
   if (operation.attempt_count == 0) operation.first_map_version = map_->version;
   if (operation.attempt_count++ != 0) ++metrics_.retry_count;
@@ -231,6 +233,7 @@ void Router::send_operation(Link& link, Flow& flow, bool has_reservation) {
                    .logical_time = operation.logical_time,
                    .open_version = operation.request->volume.open_version,
                    .outstanding_cost = flow.outstanding_cost,
+                   .restart_count = operation.restart_count,
                    .cut_version = operation.request->volume.cut_version};
   if (may_have_base_cut(header)) header.request_id = operation.request->volume.base_cut_version;
   add_evidence(operation, header);

@@ -151,6 +151,8 @@ class Router final : private MessageHandler {
   void handle_map(const ClusterMap* previous) override;
   [[nodiscard]] bool is_independent_of_map(const Message& message) const override;
   void handle_tick();
+  // Runs before `operation` is sent again.
+  void count_restart(ClientOperation& operation) const;
   void defer(ClientOperation& operation, uint64_t delay_ticks);
   void disconnect(Link& link);
   void record_failure(Link& link);

@@ -31,8 +31,8 @@ void Router::add_evidence(const ClientOperation& operation, IoRequest& header) {
   const Duration latency = retry_interval_ * static_cast<int64_t>(congestion_.get_queue_ticks());
   if (congestion_.get_queue_ticks() > silence_ticks_ && latency >= kChallengeTimeout &&
       is_rule_enabled("client.extend_challenge_timeout")) [[unlikely]] {
-    header.timeout_count +=
-        std::bit_width(static_cast<uint64_t>(latency * 3 / 2 / kChallengeTimeout));
+    header.timeout_count += static_cast<uint16_t>(
+        std::bit_width(static_cast<uint64_t>(latency * 3 / 2 / kChallengeTimeout)));
   }
 }
 
@@ -85,7 +85,8 @@ void Router::answer_challenge(const WriteChallenge& challenge, bool is_writer_ru
 // A silent client's write would otherwise delay others by ever longer timeouts.
 bool Router::repeat_unconfirmed_write(ClientOperation& operation) {
   record_probe("client.write_unconfirmed");
-  ++operation.timeout_count;
+  // It leaves room for what add_evidence adds.
+  if (operation.timeout_count < UINT8_MAX) ++operation.timeout_count;
   Writer* writer = operation.request->writer;
   if (writer != nullptr && writer->has_challenges() && is_rule_enabled("await_silent_writer")) {
     writer->unconfirmed_writes_.push_back(&operation);

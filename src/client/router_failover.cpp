@@ -61,6 +61,13 @@ void Router::pause_datagrams() {
   }
 }
 
+void Router::count_restart(ClientOperation& operation) const {
+  if (!operation.is_mutation() || operation.restart_count == UINT16_MAX) return;
+  const RoutingKey key =
+      get_routing_key(operation.request->volume.id, operation.offset / kBlockSize);
+  if (map_->get_slice(key).epoch > operation.sent_map_version) ++operation.restart_count;
+}
+
 void Router::defer(ClientOperation& operation, uint64_t delay_ticks) {
   operation.retry_tick = tick_ + delay_ticks;
   deferred_.push_back(operation);

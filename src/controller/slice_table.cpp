@@ -52,7 +52,8 @@ bool SliceTable::adopt_map(const ClusterMap* previous) {
     for (LocalCopy& copy : buckets_[index]) {
       if (previous != nullptr &&
           has_move_ended(previous->get_slice(copy.first_key), map.get_slice(copy.first_key))) {
-        copy.next_move_time = context_.reactor.get_time() + context_.options.min_move_interval;
+        copy.last_move_time = context_.reactor.get_time();
+        copy.max_restart_count = 0;
       }
       if (!copy.home) continue;
       copy.home->handle_map();
@@ -109,7 +110,10 @@ void SliceTable::adopt_slice(const Slice& slice, Bucket& old_copies, Bucket& buc
 
   LocalCopy& copy = bucket.emplace_back(make_unconfirmed_copy(std::move(cache), slice.epoch));
   copy.role = listed->role;
-  if (same != old_copies.end()) copy.next_move_time = same->next_move_time;
+  if (same != old_copies.end()) {
+    copy.last_move_time = same->last_move_time;
+    copy.max_restart_count = same->max_restart_count;
+  }
   if (slice.home) copy.home_shard = slice.home->shard;
   if (copy.role == CopyRole::kHome) {
     copy.cache->release_dropped_slots();

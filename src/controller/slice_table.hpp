@@ -4,7 +4,9 @@
 #include <absl/container/inlined_vector.h>
 
 #include <functional>
+#include <map>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "cache/cached_slice.hpp"
@@ -24,7 +26,8 @@ struct LocalCopy {
   MapVersion epoch = 0;  // 0 for a recovered copy that no map has confirmed yet.
   CopyRole role = CopyRole::kRetained;
   ShardId home_shard;
-  Timestamp next_move_time{};  // The end of the slice's last move, plus min_move_interval.
+  std::optional<Timestamp> last_move_time;  // The end of the slice's last move.
+  uint16_t max_restart_count = 0;           // Of the writes that hosts have sent since then.
 };
 
 class SliceTable {
@@ -53,6 +56,9 @@ class SliceTable {
   bool adopt_map(const ClusterMap* previous);
   // Activates the selected homes again, at the same epoch.
   void restart_homes(const std::function<bool(SliceHome&)>& is_selected);
+  // By first key, how many of this shard's last moves of a slice have timed out on its requests. An
+  // entry outlives the copy, because the slice may return.
+  std::map<RoutingKey, uint32_t>& get_move_timeout_counts() { return move_timeout_counts_; }
 
  private:
   using Bucket = absl::InlinedVector<LocalCopy, 1>;
@@ -74,6 +80,7 @@ class SliceTable {
   unsigned key_shift_ = 0;
   std::vector<SliceHome*> homes_;
   RequestQueue displaced_requests_;
+  std::map<RoutingKey, uint32_t> move_timeout_counts_;
 };
 
 }  // namespace symblock

@@ -37,7 +37,8 @@ enum class IoOperation : uint8_t {
   // As kRead, but the reply is a BlockBitmap. A block whose bit is clear reads as zeros.
   kQueryAllocation = 4,
   // Answered at once by any shard. Only the tag is used. Up to kPingPaddingSize bytes may follow,
-  // and the reply returns them.
+  // and the reply returns them. From a controller, it may report the restart_count of a write with
+  // this volume_id and offset.
   kPing = 5,
   // Sent to any shard, with an offset and a length of 0. Answered once every write to the volume
   // that was acknowledged before it is on two disks.
@@ -101,7 +102,8 @@ struct IoRequest {
   uint32_t outstanding_cost = 0;  // Of the host's flow, with this request.
   ShardTime shard_time = 0;       // The writer's evidence, of the home's clock.
   WriterId writer_id = 0;
-  uint32_t timeout_count = 0;  // The kUnconfirmed replies to earlier attempts.
+  uint16_t timeout_count = 0;  // The kUnconfirmed replies to earlier attempts.
+  uint16_t restart_count = 0;  // A write's earlier attempts that a new epoch of its slice followed.
   // If not 0, a read, a query or a listing is for the volume's snapshot with this cut.
   MapVersion cut_version = 0;
 };

@@ -359,6 +359,9 @@ RequestExecutor::Outcome RequestExecutor::append_request(Request& request) {
   request.fetch_hook.unlink();
   if (!request.is_part()) {
     ++home_.shard.metrics.host_operation_count;
+    if (header.restart_count != 0) [[unlikely]] {
+      home_.shard.router.clear_restarts(request);
+    }
   } else if (request.part.write_span == 0) {
     locks_.append_lock({request.get_intent_id(), request.first_block, request.block_count});
   }

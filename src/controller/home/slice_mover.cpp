@@ -12,6 +12,8 @@ namespace {
 // A request may be waiting for an offline slice or a silent host. A move has up to two waits, and
 // the balancer must even out the load within 30 s.
 constexpr Duration kRequestWaitTimeout = std::chrono::seconds(5);
+// The interval then exceeds the longest timeout of a challenge.
+constexpr int kMaxIntervalExponent = 6;
 
 }  // namespace
 
@@ -43,7 +45,12 @@ bool SliceMover::is_drain_copy() const {
 // A request that is in transit, or that a new copy has refused, is unknown to the home.
 bool SliceMover::is_too_early() const {
   ShardContext& shard = home_.shard;
-  return shard.reactor.get_time() < shard.slices.find_copy(home_.slice.first_key)->next_move_time &&
+  const LocalCopy& copy = *shard.slices.find_copy(home_.slice.first_key);
+  const int exponent =
+      std::clamp(copy.max_restart_count - kMaxIgnoredRestartCount, 0, kMaxIntervalExponent);
+  return copy.last_move_time &&
+         shard.reactor.get_time() - *copy.last_move_time <
+             shard.options.min_move_interval * (1 << exponent) &&
          is_rule_enabled("delay_repeated_move");
 }
 
@@ -51,14 +58,27 @@ bool SliceMover::must_await_requests() {
   if (!is_rule_enabled("move_awaits_oldest_requests")) return false;
   const Timestamp now = home_.shard.reactor.get_time();
   if (!wait_start_time_) wait_start_time_ = now;
+  auto& timeout_counts = home_.shard.slices.get_move_timeout_counts();
   if (home_.is_active() && !log_.has_inherited_records() && !has_awaited_write() &&
       !flusher_.has_flush_started_by(*wait_start_time_)) {
+    timeout_counts.erase(home_.slice.first_key);
     return false;
   }
-  if (now - *wait_start_time_ < kRequestWaitTimeout || !is_rule_enabled("limit_move_wait"))
+  if (now - *wait_start_time_ < get_request_wait_timeout() || !is_rule_enabled("limit_move_wait"))
     return true;
   record_probe("controller.move_wait_timed_out");
+  ++timeout_counts[home_.slice.first_key];
   return false;
+}
+
+// It doubles from the second consecutive timeout on, so it exceeds any request's duration in the
+// end. A request that never ends delays a move by no more than it has delayed the earlier ones.
+Duration SliceMover::get_request_wait_timeout() const {
+  const auto& timeout_counts = home_.shard.slices.get_move_timeout_counts();
+  const auto entry = timeout_counts.find(home_.slice.first_key);
+  if (entry == timeout_counts.end() || !is_rule_enabled("double_move_wait"))
+    return kRequestWaitTimeout;
+  return kRequestWaitTimeout * (int64_t{1} << (entry->second - 1));
 }
 
 // Only finitely many writes are older than a given one, so each becomes the oldest. The wait does

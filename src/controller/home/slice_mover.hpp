@@ -11,6 +11,9 @@
 
 namespace symblock {
 
+// Up to this IoRequest::restart_count, a write prolongs no interval. One move can cause that many.
+inline constexpr uint16_t kMaxIgnoredRestartCount = 2;
+
 class SliceMover {
  public:
   SliceMover(HomeContext& home, const ReplicatedLog& log, RequestExecutor& executor,
@@ -25,6 +28,7 @@ class SliceMover {
   [[nodiscard]] bool is_too_early() const;
   bool must_await_requests();
   bool has_awaited_write();
+  [[nodiscard]] Duration get_request_wait_timeout() const;
 
   HomeContext& home_;
   const ReplicatedLog& log_;

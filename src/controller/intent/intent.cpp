@@ -217,6 +217,7 @@ bool Intent::await_confirmation() {
       return status != IoStatus::kOk;
     }
   }
+  home_.shard.router.clear_restarts(*request_);
   enter_phase(is_rule_enabled("confirm_locks_before_applying") ? Phase::kConfirmingLocks
                                                                : Phase::kStoringPayload);
   return true;

@@ -26,7 +26,7 @@ PendingChallenge::PendingChallenge(ShardContext& context, const Request& request
   timeout_count_ = request.header.timeout_count;
   uint32_t exponent = 0;
   if (is_rule_enabled("double_challenge_timeout")) {
-    exponent = std::min(request.header.timeout_count, ChallengeTable::kMaxTimeoutCount);
+    exponent = std::min<uint32_t>(request.header.timeout_count, ChallengeTable::kMaxTimeoutCount);
   }
   if (get_work_class(request.payload.size() / kBlockSize) == WorkClass::kBulk) {
     exponent += ChallengeTable::kBulkTimeoutExponent;

@@ -68,6 +68,7 @@ bool RequestRouter::handle_message(Channel& channel, const Message& message) {
   const ReplyTarget& reply = arrival.reply;
   if (header->operation == IoOperation::kPing) {
     if (body.size() > kPingPaddingSize) return false;
+    if (header->restart_count != 0 && !arrival.requester->is_host) report_restarts(*header);
     if (std::byte* output = send_reply(reply, IoStatus::kOk, body.size()))
       store_bytes(output, body);
     return true;
@@ -97,6 +98,11 @@ bool RequestRouter::handle_message(Channel& channel, const Message& message) {
   }
   request.block_count = count_touched_blocks(header->offset, header->length);
   request.key = get_routing_key(header->volume_id, request.first_block);
+  // Before the admission: a host may reroute its write each time before it has sent the payload.
+  if (header->restart_count > kMaxIgnoredRestartCount && !request.is_read_only() &&
+      check_permission(request) == IoStatus::kOk) [[unlikely]] {
+    report_restarts(*header);
+  }
   if (!context_.admission.admit_request(request, arrival)) [[unlikely]] {
     release_request(request);
     return true;
@@ -110,6 +116,34 @@ bool RequestRouter::handle_message(Channel& channel, const Message& message) {
   }
   if (!context_.scheduler.try_defer_request(request)) start_request(request);
   return true;
+}
+
+void RequestRouter::report_restarts(const IoRequest& header) {
+  if (!is_rule_enabled("double_move_interval")) return;
+  const RoutingKey key = get_routing_key(header.volume_id, header.offset / kBlockSize);
+  if (LocalCopy* copy = context_.slices.find_copy(key); copy != nullptr && copy->home) {
+    copy->max_restart_count = std::max(copy->max_restart_count, header.restart_count);
+    return;
+  }
+  const auto& home = context_.get_map().get_slice(key).home;
+  if (!home || header.hop_count >= kMaxHopCount || !is_rule_enabled("forward_restart_count"))
+    return;
+  const IoRequest ping{.volume_id = header.volume_id,
+                       .offset = header.offset,
+                       .operation = IoOperation::kPing,
+                       .hop_count = static_cast<uint8_t>(header.hop_count + 1),
+                       .restart_count = header.restart_count};
+  context_.get_peer_link(home->shard)
+      .send_request(MessageType::kIoRequest, ping, 0, [](const IoReply&, ByteSpan) {});
+}
+
+// Writes with a lower count report it again if they are restarted.
+void RequestRouter::clear_restarts(const Request& write) {
+  LocalCopy& copy = *context_.slices.find_copy(write.key);
+  if (write.header.restart_count >= copy.max_restart_count &&
+      is_rule_enabled("clear_restart_count")) {
+    copy.max_restart_count = 0;
+  }
 }
 
 // A flush or a listing, which has no home. Its handler refuses it if it has no grant.

@@ -48,6 +48,8 @@ class RequestRouter final : public ScheduledRequestHandler {
   // Sends `header` and the payload of `request` to the home, which is another shard. Returns kOk if
   // `callback` will get the reply, and otherwise the status for the requester.
   IoStatus send_to_home(const Request& request, IoRequest header, PeerLink::ReplyCallback callback);
+  // The write needs no more round trips to its host, and so no longer delays its slice's moves.
+  void clear_restarts(const Request& write);
   void relay_reply(ReplyTarget target, const IoReply& reply, ByteSpan body);
 
   // Returns a reply without credits.
@@ -109,6 +111,8 @@ class RequestRouter final : public ScheduledRequestHandler {
 
   void handle_volume_request(const Message& message, IoRequest header, ByteSpan payload,
                              RequestArrival& arrival);
+  // Tells the slice's home, here or elsewhere, which then delays its next move.
+  void report_restarts(const IoRequest& header);
   void start_request(Request& request) override;
   [[nodiscard]] bool is_space_low(const Request& request) const override;
   [[nodiscard]] bool is_mirror_busy(const Request& request) const override;

@@ -3,7 +3,6 @@
 
 #include "base/test_hooks.hpp"
 #include "map/move_transitions.hpp"
-#include "simulation/scenarios/expected_failure.hpp"
 #include "simulation/scenarios/scripted_writer.hpp"
 
 namespace symblock::simulation {
@@ -25,7 +24,10 @@ ClusterOptions make_moving_slice_options() {
 Placement request_move(Scenario& scenario, MoveKind kind, uint64_t block = kBlock) {
   const Slice slice = scenario.get_slice(block);
   Placement target{slice.mirror->shard, slice.home->shard};
-  for (const Node* node : scenario.get_map()->list_up_nodes(NodeRole::kController)) {
+  // Repeated moves visit all controllers.
+  auto nodes = scenario.get_map()->list_up_nodes(NodeRole::kController);
+  std::ranges::rotate(nodes, std::ranges::find(nodes, slice.home->shard.node, &Node::id));
+  for (const Node* node : nodes) {
     if (kind == MoveKind::kSwap || has_copy_on_node(slice, node->id)) continue;
     target.home = {node->id, 0};
   }
@@ -65,7 +67,10 @@ void run_moving_slice(std::string_view rule, const std::function<void(Scenario&)
                       Duration move_interval = ControllerOptions().min_move_interval) {
   ClusterOptions options = make_moving_slice_options();
   options.controller.min_move_interval = move_interval;
+  // A growing interval would let the request complete without `rule`.
+  missing_rule = "double_move_interval";
   run_scenario(rule, script, options, RuleKind::kLiveness);
+  missing_rule = {};
 }
 
 // The tests of kMoveWaitRule use it, so that their writes take several intervals.
@@ -79,7 +84,6 @@ TEST(RequestedSwap, LetsASpanningWriteComplete) {
   });
 }
 
-// Expected to fail: each move waits for only 5 s.
 TEST(RequestedSwap, LetsAWriteCompleteWhoseConfirmationTakes7Seconds) {
   const auto script = [](bool is_slice_moving, Scenario& scenario) {
     ScriptedWriter writer(scenario, 0);
@@ -95,7 +99,57 @@ TEST(RequestedSwap, LetsAWriteCompleteWhoseConfirmationTakes7Seconds) {
   ClusterOptions options = make_moving_slice_options();
   options.controller.min_move_interval = ControllerOptions().min_move_interval;
   EXPECT_EQ(run_script(std::bind_front(script, false), options, 1), "");
-  expect_known_failure("the write within 120 s", std::bind_front(script, true), options);
+  run_scenario({}, std::bind_front(script, true), options);
+  // A growing interval also suffices for this write.
+  missing_rule = "double_move_interval";
+  EXPECT_EQ(run_script(std::bind_front(script, true), options, 1), "");
+  EXPECT_EQ(run_script(std::bind_front(script, true), options, 1, "double_move_wait"),
+            "script: expected the write within 120 s");
+  missing_rule = {};
+}
+
+TEST(RequestedSwap, LetsAFlushCompleteThatTakes7Seconds) {
+  run_moving_slice("double_move_wait", [](Scenario& scenario) {
+    scenario.write(0);
+    set_disk_latency(scenario, 7s);
+    move_until_complete(scenario, scenario.submit_flush(0), MoveKind::kSwap);
+  });
+}
+
+// The round trip is four times the interval, so the write reaches only shards that the slice has
+// left.
+TEST(MoveInterval, GrowsUntilADistantHostsWriteCompletes) {
+  uint64_t block_count = 1;
+  const auto script = [&](Scenario& scenario) {
+    scenario.write(0);
+    scenario.get_network().set_link_speed(scenario.get_host(0).get_name(), 200ms, 0);
+    const RequestPointer write = scenario.submit(0, RequestType::kWrite, kBlock, block_count);
+    const Timestamp deadline = scenario.get_world().get_time() + 30s;
+    Placement target;
+    const auto has_moved = [&] { return get_placement(scenario.get_slice()) == target; };
+    while (!write->is_complete && scenario.get_world().get_time() < deadline) {
+      target = request_move(scenario, MoveKind::kCopyAndSwap);
+      scenario.wait_until("the move or the write ends",
+                          [&] { return has_moved() || write->is_complete; });
+    }
+    Scenario::require(write->is_complete, "the write within 30 s");
+    scenario.run_for(200ms);
+    Scenario::require(has_moved(), "the move within 200 ms after the write");
+    scenario.finish_scenario();
+  };
+  ClusterOptions options = make_moving_slice_options();
+  options.controller_count = 6;
+  options.controller.min_move_interval = 100ms;
+  options.client = {};
+  run_scenario({}, script, options);
+  for (const std::string_view rule : {"double_move_interval", "forward_restart_count"}) {
+    EXPECT_EQ(run_script(script, options, 1, rule), "script: expected the write within 30 s")
+        << rule;
+  }
+  block_count = kLargeBlockCount;
+  EXPECT_EQ(run_script(script, options, 1), "");
+  EXPECT_EQ(run_script(script, options, 1, "clear_restart_count"),
+            "script: expected the move within 200 ms after the write");
 }
 
 class MovingSlice : public testing::TestWithParam<MoveKind> {};

@@ -35,3 +35,22 @@ the first had 1.1% steal time, and the others none.
 **What remains.** About 4% of the writes are still challenged, as counted on a smaller cluster. That matches the races within a host's mean interval between two writes, 1.7 ms at 500,000 ops/s.
 In a backlog the evidence is as old as the queue, and the share returns to 20 to 40%. The times need about one round trip per partner on their way, so clusters with hundreds
 of shards should gain little; that was not measured.
+
+## The challenges of a backlog
+
+Would a better conflict table, or newer evidence, remove them? A temporary exact table classified each challenge in the simulator. Eight controllers each received 24 MiB/s.
+In a closed loop, 40% of the 4 KiB writes went to a cyclic log of 128 blocks, and the others to 32,640 random blocks of the same volume. Each row is one run of about 6,000 writes.
+
+| Hosts × queue depth | Challenged | False positives of the table | Another writer's write was logged after this one was sent | Before that, but after its evidence | Only behind a held write |
+|---|---|---|---|---|---|
+| 32 × 2 | 0 | 0 | 0 | 0 | 0 |
+| 64 × 4 | 548 | 0 | 316 | 222 | 10 |
+| 64 × 16 | 815 | 0 | 440 | 372 | 3 |
+| 192 × 4 | 901 | 0 | 590 | 309 | 2 |
+| 320 × 4 | 1,239 | 0 | 575 | 664 | 0 |
+
+So nothing was changed. No challenge came from the table, though a shard here writes at most about 4,000 distinct blocks. An attempt already takes its host's newest time when it is sent, so newer evidence needs
+the round trip that a challenge is. The fifth column probably overstates a real cluster's: here the acknowledgements that relay times wait in the same queue as the requests.
+
+Comparing evidence with the other write's *first check* instead of its logging needs no clock, and shortens the window by the time for which that write was held.
+The same counts give 0.5 to 15% fewer challenges. That did not justify a change of a safety rule.

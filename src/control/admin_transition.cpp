@@ -185,6 +185,46 @@ Result<void> execute_snapshot_operation(MapEditor& editor, const AdminRequest& r
   }
 }
 
+// Passes any other operation on.
+Result<void> execute_host_operation(MapEditor& editor, const AdminRequest& request,
+                                    uint64_t& first_id) {
+  switch (request.operation) {
+    case AdminOperation::kCreateHost:
+      first_id = editor.get_map().version;
+      return create_host(editor, request.host_name, request.nvme);
+    case AdminOperation::kRekeyHost:
+      first_id = editor.get_map().version;
+      return rekey_host(editor, request.host_name, request.nvme);
+    case AdminOperation::kDeleteHost:
+      return delete_host(editor, request.host_name, request.detaches_clients);
+    case AdminOperation::kFenceHost:
+      return fence_host(editor, request.host_name);
+    case AdminOperation::kUnfenceHost:
+      return unfence_host(editor, request.host_name);
+    case AdminOperation::kGrantVolumes:
+      return grant_volumes(editor, request.host_name, request.names, request.grant_mode,
+                           request.includes_snapshots);
+    case AdminOperation::kRevokeVolumes:
+      return revoke_volumes(editor, request.host_name, request.names);
+    case AdminOperation::kRecordDamageReport:
+      if (request.ids.size() != 2) {
+        return make_error(EINVAL, "a damage report needs 2 IDs, not {}", request.ids.size());
+      }
+      record_damage_report(editor, request.host_name, request.ids.front(), request.ids.back());
+      return {};
+    case AdminOperation::kUpdateAttachments:
+      return execute_attachment_update(editor, request);
+    case AdminOperation::kDetachClients:
+      erase_attachments(editor, request.ids);
+      return {};
+    case AdminOperation::kPinVolume:
+      first_id = editor.get_map().version;
+      return {};
+    default:
+      return execute_snapshot_operation(editor, request, first_id);
+  }
+}
+
 Result<void> execute_operation(MapEditor& editor, const AdminEnvelope& envelope,
                                uint64_t& first_id) {
   const AdminRequest& request = envelope.request;
@@ -256,39 +296,8 @@ Result<void> execute_operation(MapEditor& editor, const AdminEnvelope& envelope,
       return check_target(editor.get_map(), request.placement).and_then([&] {
         return start_move(editor, request.ids.front(), request.placement);
       });
-    case AdminOperation::kCreateHost:
-      first_id = editor.get_map().version;
-      return create_host(editor, request.host_name, request.nvme);
-    case AdminOperation::kRekeyHost:
-      first_id = editor.get_map().version;
-      return rekey_host(editor, request.host_name, request.nvme);
-    case AdminOperation::kDeleteHost:
-      return delete_host(editor, request.host_name, request.detaches_clients);
-    case AdminOperation::kFenceHost:
-      return fence_host(editor, request.host_name);
-    case AdminOperation::kUnfenceHost:
-      return unfence_host(editor, request.host_name);
-    case AdminOperation::kGrantVolumes:
-      return grant_volumes(editor, request.host_name, request.names, request.grant_mode,
-                           request.includes_snapshots);
-    case AdminOperation::kRevokeVolumes:
-      return revoke_volumes(editor, request.host_name, request.names);
-    case AdminOperation::kRecordDamageReport:
-      if (request.ids.size() != 2) {
-        return make_error(EINVAL, "a damage report needs 2 IDs, not {}", request.ids.size());
-      }
-      record_damage_report(editor, request.host_name, request.ids.front(), request.ids.back());
-      return {};
-    case AdminOperation::kUpdateAttachments:
-      return execute_attachment_update(editor, request);
-    case AdminOperation::kDetachClients:
-      erase_attachments(editor, request.ids);
-      return {};
-    case AdminOperation::kPinVolume:
-      first_id = editor.get_map().version;
-      return {};
     default:
-      return execute_snapshot_operation(editor, request, first_id);
+      return execute_host_operation(editor, request, first_id);
   }
 }
 

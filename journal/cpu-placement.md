@@ -19,10 +19,13 @@ each the median of three seconds.
 | 6.0% | 309, 191 | 375, 3.4 | 400, 2.6 | 413, 2.1 |
 
 The first column always followed an open loop that may have left a backlog, so its two long tails are not evidence. Placing the cluster's own threads gives most
-of the gain, so neither the library nor the load generator pins anything. With one shard per controller and 14 idle vCPUs, pinning changed nothing.
+of the gain, so the library sets no affinity. With one shard per controller and 14 idle vCPUs, pinning changed nothing.
 
 The first version took the highest CPUs. The disk's interrupts go to the highest one, and caused most of that shard's batches above 0.7 ms, so it is now left out.
 The interrupt counts were not used instead, because processes that start at different times would disagree.
+
+A host thread can still stay on a pinned shard's CPU, and the shard then cannot leave. With `vireo-databases` on 8 vCPUs, that was the case in 12 to 90% of the samples, and
+keeping hosts off those CPUs lowered the requests above 1 ms from 22-39% to 9-26%. So an agent and the load generator avoid the CPUs that are claimed when they start.
 
 ## Options
 

@@ -295,6 +295,7 @@ Result<void> serve_agent(
     return initialized;
   }
   register_as_io_flusher();
+  avoid_claimed_cpus(agent.nbd.thread_count);
   MapStore store;
   const auto nbd = start_nbd(store);
   if (!nbd) return tl::unexpected(nbd.error());

@@ -8,6 +8,7 @@
 #include <numeric>
 #include <random>
 
+#include "base/cpu_claims.hpp"
 #include "base/huge_pages.hpp"
 #include "base/machine_resources.hpp"
 #include "base/units.hpp"
@@ -46,6 +47,7 @@ Benchmark::Benchmark(const BenchOptions& options, ClusterAdmin& admin)
 void Benchmark::set_host_count(uint32_t host_count) {
   host_count_ = host_count;
   thread_count_ = std::min(get_thread_count(options_), host_count);
+  avoid_claimed_cpus(thread_count_);
 }
 
 Result<void> Benchmark::run_workload(const Workload& workload) {

@@ -1,7 +1,6 @@
 #include "node/cpu_placement.hpp"
 
 #include <gmock/gmock.h>
-#include <sched.h>
 
 #include <thread>
 
@@ -9,16 +8,6 @@
 
 namespace symblock {
 namespace {
-
-std::vector<int> list_allowed_cpus() {
-  cpu_set_t mask;
-  EXPECT_EQ(sched_getaffinity(0, sizeof mask, &mask), 0);
-  std::vector<int> cpus;
-  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
-    if (CPU_ISSET(cpu, &mask)) cpus.push_back(cpu);
-  }
-  return cpus;
-}
 
 void add_placed_controller(ClusterConfig& config, const std::string& address,
                            uint32_t shard_count) {
@@ -54,6 +43,12 @@ TEST(CpuPlacement, OnlyOneShardIsPinnedToACpuAtATime) {
   };
   FileDescriptor claim = start_shard(cpus);
   EXPECT_FALSE(start_shard(allowed_cpus).is_open());
+  std::thread([&] {
+    avoid_claimed_cpus(allowed_cpus.size());
+    EXPECT_EQ(list_allowed_cpus(), allowed_cpus);
+    avoid_claimed_cpus(1);
+    EXPECT_EQ(list_allowed_cpus().front() == cpus.front(), allowed_cpus.size() == 1);
+  }).join();
   claim = {};
   EXPECT_TRUE(start_shard(cpus).is_open());
 }

@@ -34,6 +34,10 @@ Without the mark, it can be chosen to merge, and revives its interrupted write.
 
 **An accepted shutdown marker counts as a confirmation.** A shutdown without etcd destages to unconfirmed replicas, so the third may lack those blocks.
 
+**A lower count drops a replica only once a remaining one has stored the new pool epoch.** The first version dropped it with the command. With two of three disks stalled,
+no node is evicted, so that discarded the only working replica of some slices. A check of `status` in the command would miss a stall's first 5 s.
+The command chooses the replica and lists it last. If the first reporter chose, the fastest node would keep all its replicas, and balancing would then copy them.
+
 | Rule | Test that fails without it |
 |---|---|
 | `pool.keep_three_complete` | `ThreeReplicas.FirstEvictedReplicaSurvivesTwoDisksThatAPowerFailureDestroyed` |
@@ -41,6 +45,7 @@ Without the mark, it can be chosen to merge, and revives its interrupted write.
 | `pool.merge_two_of_three` | `ThreeReplicas.AnyMachineCanBeAbsentAfterAPowerFailure` |
 | `pool.unverified_replica_awaits_others` | `ThreeReplicas.OldDiskBesideAnAbsentMachineReturnsNoOldData` |
 | `pool.mark_outdated_replica` | `ThreeReplicas.OutdatedReplicaDoesNotReviveAnInterruptedWrite` |
+| `pool.confirm_drop` | `ThreeReplicas.LowerCountDoesNotDropTheOnlyReplicaThatRuns` |
 | `map.marker_allows_two_replicas` | `PoolPlacement.AcceptedShutdownMarkerOutdatesTheEvictedReplica`, on the map alone |
 
 The history checker did not notice the revived write, because an unacknowledged write may appear later while its session is open. That test compares two reads.

@@ -355,13 +355,29 @@ Result<void> set_pool_replica_count(MapEditor& editor, uint32_t count) {
                       "not draining are in {}",
                       count, count, domain_count);
   }
+  // The evicted replica would be dropped, and may be the only one whose machine runs.
+  const auto is_unconfirmed = [](const auto& base) {
+    return base->has_three_complete_replicas &&
+           count_pool_replicas(*base, ReplicaState::kInSync) >= kMinPoolReplicaCount;
+  };
+  if (count < map.settings.pool_replica_count &&
+      std::ranges::any_of(map.base_slices, is_unconfirmed)) {
+    return make_error(EBUSY,
+                      "a pool node was evicted, and the other replicas have not confirmed that "
+                      "they run; repeat the command once they are in use or down");
+  }
   editor.edit_settings().pool_replica_count = count;
   ReplicaPlanner planner(editor);
   for (size_t index = 0; index < map.base_slices.size(); ++index) {
-    planner.drop_excess_replicas(index);
+    planner.choose_excess_replica(index);
     planner.add_missing_replicas(index);
   }
   return {};
+}
+
+bool can_confirm_drop(const ClusterMap& map, const BaseSlice& base, ShardId shard) {
+  return count_pool_replicas(base, ReplicaState::kInSync) > map.settings.pool_replica_count &&
+         find_pool_replica(base, shard) != nullptr && base.pool_replicas.back().shard != shard;
 }
 
 Result<void> check_pool_replica_count(uint32_t count) {
@@ -505,6 +521,10 @@ Transition make_pool_loss_transition(RoutingKey key, MapVersion epoch, uint64_t 
 Transition make_caught_up_transition(ShardId shard, std::vector<ReplicaReport> replicas) {
   const auto advance_replica = [shard](MapEditor& editor, const ReplicaReport& report) {
     const ClusterMap& map = editor.get_map();
+    if (can_confirm_drop(map, *map.base_slices[report.base_index], shard)) {
+      editor.edit_pool_placement(report.base_index).pool_replicas.pop_back();
+      return;
+    }
     const auto state = get_next_state(map, *map.base_slices[report.base_index], shard);
     if (!state) return;
     BaseSlice& base = editor.edit_pool_placement(report.base_index);

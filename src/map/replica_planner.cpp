@@ -104,7 +104,7 @@ void ReplicaPlanner::add_missing_replicas(size_t base_index, bool may_use_draini
   }
 }
 
-void ReplicaPlanner::drop_excess_replicas(size_t base_index) {
+void ReplicaPlanner::choose_excess_replica(size_t base_index) {
   if (!is_moving(map_, get_base(base_index))) return;
   BaseSlice& base = editor_.edit_pool_placement(base_index);
   release_retained_replicas(map_, base);
@@ -112,7 +112,8 @@ void ReplicaPlanner::drop_excess_replicas(size_t base_index) {
   if (base.pool_replicas.size() == map_.settings.pool_replica_count) return;
   const ShardId source = choose_source(base);
   space_.add_replicas(source, base_index, -1);
-  std::erase_if(base.pool_replicas, make_node_predicate(source.node));
+  std::ranges::stable_partition(base.pool_replicas, std::not_fn(make_node_predicate(source.node)));
+  if (!is_rule_enabled("pool.confirm_drop")) base.pool_replicas.pop_back();
 }
 
 void ReplicaPlanner::start_moves() {

@@ -22,8 +22,9 @@ class ReplicaPlanner {
 
   // A base slice without replicas has no data to copy, so its new replicas are in sync at once.
   void add_missing_replicas(size_t base_index, bool may_use_draining_node = false);
-  // Leaves a fully redundant base slice with the target's number of replicas.
-  void drop_excess_replicas(size_t base_index);
+  // Drops the replicas of a fully redundant base slice that are not in sync. If one that is in sync
+  // must go too, lists that last (can_confirm_drop).
+  void choose_excess_replica(size_t base_index);
   // A move adds a further replica. make_caught_up_transition completes it. First reassigns the
   // unfinished copies of shards that are draining, overloaded or too full.
   void start_moves();

@@ -119,7 +119,9 @@ Task<PoolStatus> CatchUp::check_marked_digest(uint32_t base_index, MapVersion ma
 
 void CatchUp::update_job(uint32_t base_index) {
   const PoolReplica* replica = context_.find_own_replica(base_index);
-  if (replica == nullptr || replica->state == ReplicaState::kInSync) {
+  if (replica == nullptr ||
+      (replica->state == ReplicaState::kInSync &&
+       !can_confirm_drop(context_.get_map(), context_.get_base(base_index), replica->shard))) {
     jobs_.erase(base_index);
     return;
   }
@@ -256,7 +258,11 @@ void CatchUp::handle_blocked_copy(uint32_t base_index) {
 // Returns kStale if nothing can be done before the next pool epoch.
 Task<PoolStatus> CatchUp::catch_up_replica(uint32_t base_index, MapVersion pool_epoch) {
   PoolStatus status = co_await context_.synchronize_replica(base_index, pool_epoch);
-  if (status != PoolStatus::kOk) co_return status;
+  // An in-sync replica only confirms a drop.
+  if (status != PoolStatus::kOk ||
+      context_.find_own_replica(base_index)->state == ReplicaState::kInSync) {
+    co_return status;
+  }
   const std::optional<std::vector<ShardId>> sources = list_sources(base_index);
   if (!sources) {
     // The node is resumed without a new pool epoch.

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import re
+import signal
 import subprocess
 import urllib.request
 from pathlib import Path
@@ -78,6 +79,25 @@ def test_a_pool_node_is_replaced_and_rejoins(cluster, mount_file_system):
     cluster.wait_for_state("pool-1", "up")
     assert not has_stall_risk(cluster, "pool-1")
     empty_caches(cluster)
+    assert_contents(cluster, "disk", data)
+
+
+def test_lowering_the_replica_count_keeps_the_only_disk_that_works(cluster, mount_file_system):
+    cluster.run_command("pool", "set", "--replicas", 3)
+    cluster.wait_for_health()
+    data = create_filled_volume(cluster, "disk", policy="write-through")
+    names = ["pool-1", "pool-2"]
+    mount_points = [mount_file_system(name) for name in names]
+    with freeze_file_system(mount_points[0]), freeze_file_system(mount_points[1]):
+        cluster.run_command("pool", "set", "--replicas", 2)
+        for name in names:
+            wait_for_stall_reports(cluster, name)
+        for name in names:
+            cluster.send_signal(name, signal.SIGKILL)
+    cluster.destroy_nodes(*names)
+    for name in names:
+        cluster.start_node(name)
+    cluster.wait_for_health()
     assert_contents(cluster, "disk", data)
 
 

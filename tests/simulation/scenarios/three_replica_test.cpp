@@ -187,6 +187,25 @@ TEST(ThreeReplicas, OutdatedReplicaDoesNotReviveAnInterruptedWrite) {
   EXPECT_NE(run_script(script, make_three_replica_options(), 1, "pool.mark_outdated_replica"), "");
 }
 
+TEST(ThreeReplicas, LowerCountDoesNotDropTheOnlyReplicaThatRuns) {
+  const auto script = [](Scenario& scenario) {
+    scenario.write(0);
+    scenario.flush(0);
+    const ReplicaNodes replicas(scenario);
+    replicas.first.cut_power();
+    replicas.second.cut_power();
+    scenario.run_admin_request({.operation = AdminOperation::kSetPoolReplicas, .count = 2});
+    replicas.first.erase_storage();
+    replicas.second.erase_storage();
+    scenario.end_faults();
+    Scenario::require(!has_pool_loss(scenario), "no loss");
+    scenario.empty_caches();
+    scenario.finish_scenario();
+  };
+  run_scenario({}, script, make_three_replica_options());
+  EXPECT_NE(run_script(script, make_three_replica_options(), 1, "pool.confirm_drop"), "");
+}
+
 TEST(ThreeReplicas, CountChangesInBothDirectionsUnderWrites) {
   const auto script = [](Scenario& scenario) {
     for (const uint32_t count : {2, 3, 2, 3}) {

@@ -170,6 +170,21 @@ TEST_F(PoolPlacement, ThreeReplicasNeedThreeDomains) {
   EXPECT_TRUE(check_pool_replicas(*store.get_map()));
 }
 
+TEST_F(PoolPlacement, CountIsNotLoweredBeforeAnEvictionIsConfirmed) {
+  for (const char* domain : {"a", "b", "c"}) add_node(domain);
+  ASSERT_TRUE(set_replica_count(3));
+  restart_node(1, false);
+  const Result<void> result = set_replica_count(2);
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error().code, EBUSY);
+  std::vector<ReplicaReport> reports;
+  for (uint32_t index = 0; index < kBaseSliceCount; ++index) {
+    reports.push_back({index, store.get_map()->base_slices[index]->pool_epoch});
+  }
+  ASSERT_TRUE(commit_transition(store, make_confirmation_transition(reports)));
+  EXPECT_TRUE(set_replica_count(2));
+}
+
 TEST_F(PoolPlacement, DestroyedReplacementOfThreeCompleteReplicasDoesNotCount) {
   for (const char* domain : {"a", "b", "c", "d"}) add_node(domain);
   ASSERT_TRUE(set_replica_count(3));

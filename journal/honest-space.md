@@ -42,4 +42,7 @@ rounding and full file systems. `tests/system/test_pool_capacity.py` has the fou
 A deployed pool node allocates its files, and punches no holes. Refusing to start without the space would have stopped an upgrade on an overcommitted file system,
 so only a new node refuses. The code for full file systems stays, for such nodes, local clusters, and copy-on-write file systems.
 
+Two nodes that started together on one file system both passed the check, and their allocations left 0 bytes. A node now allocates 16 MiB at a time, and repeats the check before each step.
+One that stops is sparse, and returns its free segments once it is admitted.
+
 The zeros that [small commits](durable-latency.md) write ahead are still needed, because an allocated block's first write changes metadata too.

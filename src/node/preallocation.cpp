@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 
 #include "base/file_descriptor.hpp"
@@ -17,6 +18,8 @@ namespace {
 // Holds the map's files, or two of etcd's log files and a copy of its data.
 constexpr uint64_t kMinAvailableSize = uint64_t{256} << 20;
 constexpr uint64_t kEtcdReserveSize = 2 * kMinAvailableSize;
+// Small enough that the concurrent steps of several processes fit into kMinAvailableSize.
+constexpr off_t kAllocationStepSize = off_t{16} << 20;
 
 }  // namespace
 
@@ -43,9 +46,17 @@ Result<void> allocate_file(const std::filesystem::path& path, uint64_t initial_s
   // The size is set first, because an interrupted allocation would leave a smaller one.
   const off_t existing_size = lseek(file.get(), 0, SEEK_END);
   const off_t size = existing_size == 0 ? static_cast<off_t>(initial_size) : existing_size;
-  if ((existing_size == 0 && ftruncate(file.get(), size) != 0) ||
-      fallocate(file.get(), 0, 0, size) != 0) {
+  if (existing_size == 0 && ftruncate(file.get(), size) != 0) {
     return make_file_error("allocate", path);
+  }
+  // Other nodes may be allocating too, and together they must not fill the file system.
+  for (off_t offset = 0; offset < size; offset += kAllocationStepSize) {
+    const int64_t missing_size = size - static_cast<int64_t>(get_allocated_size(path));
+    if (missing_size <= 0) break;
+    if (auto checked = check_available_space(path, missing_size); !checked) return checked;
+    if (fallocate(file.get(), 0, offset, std::min(kAllocationStepSize, size - offset)) != 0) {
+      return make_file_error("allocate", path);
+    }
   }
   return {};
 }

@@ -15,7 +15,8 @@ bool is_preallocation_enabled(std::optional<bool> setting, std::string_view addr
 Result<void> check_available_space(const std::filesystem::path& directory, uint64_t size);
 // Returns the disk space of the file, or 0 if it does not exist.
 uint64_t get_allocated_size(const std::filesystem::path& path);
-// Allocates the file's holes. A new or empty file first gets `initial_size`.
+// Allocates the file's holes, while check_available_space passes for the remaining ones. A new or
+// empty file first gets `initial_size`.
 Result<void> allocate_file(const std::filesystem::path& path, uint64_t initial_size);
 
 // etcd exits on a full file system. Its next start then deletes the reserve, and a start with

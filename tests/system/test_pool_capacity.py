@@ -1,15 +1,17 @@
 """The capacity that survives a failure, blocked rebuilds, and preallocated files."""
 
+import contextlib
 import os
 import shutil
+import subprocess
 
 import pytest
 
-from harness import wait_until
+from harness import find_binary, wait_until
 from node_metrics import list_values
 from test_full_file_systems import fill_file_system, mount_data_directories
 from volume_data import (MIB, assert_contents, create_filled_volume, empty_caches,
-                         measure_disk_usage, open_disk)
+                         measure_disk_usage, open_disk, run_tool)
 
 FOUR_MACHINES = {"controllers": 2, "pool_nodes": 4, "pool_capacity": "192M"}
 CAPACITY_RISK = "after its largest failure domain fails"
@@ -103,3 +105,31 @@ def test_only_a_new_pool_node_needs_the_space_for_its_files(start_cluster):
         assert "cannot preallocate the capacity" in result.stderr
         assert shutil.disk_usage(directory).free > 256 * MIB
         assert_contents(cluster, "disk", data)
+
+
+@requires_mounts
+def test_concurrent_preallocations_do_not_fill_a_file_system(start_cluster, scratch_directory):
+    cluster = start_cluster(controllers=2, pool_nodes=2, pool_capacity="12G")
+    cluster.stop()
+    enable_pool_preallocation(cluster)
+    names = cluster.get_node_names("pool")
+    image_path, mount_point = scratch_directory / "image", scratch_directory / "mount"
+    mount_point.mkdir()
+    # The image stays sparse, because an allocation writes only metadata.
+    run_tool("mkfs.ext4", "-q", "-m0", "-N1024", image_path, "20G")
+    with contextlib.ExitStack() as stack:
+        run_tool("mount", "-o", "loop", image_path, mount_point)
+        stack.callback(run_tool, "umount", "--lazy", mount_point)
+        for name in names:
+            run_tool("mv", cluster.directory / name, mount_point)
+            (cluster.directory / name).symlink_to(mount_point / name)
+        log_path = scratch_directory / "log"
+        log_file = stack.enter_context(log_path.open("a"))
+        for name in names:
+            process = subprocess.Popen([find_binary(), "run", "pool", "--cluster-file",
+                                        cluster.directory / "cluster.toml", name], stderr=log_file)
+            stack.callback(process.wait)
+            stack.callback(process.kill)
+        wait_until(lambda: log_path.read_text().count("listens at") == len(names), "both starts")
+        assert "the pool files stay sparse" in log_path.read_text()
+        assert shutil.disk_usage(mount_point).free > 200 * MIB

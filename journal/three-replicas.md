@@ -34,6 +34,10 @@ Without the mark, it can be chosen to merge, and revives its interrupted write.
 
 **An accepted shutdown marker counts as a confirmation.** A shutdown without etcd destages to unconfirmed replicas, so the third may lack those blocks.
 
+**The mark of an offline replica is no confirmation.** A restarted shard that is short of space [marks itself as the sole replica](overwritten-blocks.md) before the merge.
+That first ended `has_three_complete_replicas`, so its unverified disk waited for the absent machine: 6 or 7 of 64 slices at 100% of `usable_bytes`. Without the mark, the merge could
+lack space. So both flags are now set, and a merge may skip any replica but the marked one. Test: `PoolPlacement.MarkOfAnOfflineSoleReplicaKeepsThreeComplete`.
+
 **A lower count drops a replica only once a remaining one has stored the new pool epoch.** The first version dropped it with the command. With two of three disks stalled,
 no node is evicted, so that discarded the only working replica of some slices. A check of `status` in the command would miss a stall's first 5 s.
 The command chooses the replica and lists it last. If the first reporter chose, the fastest node would keep all its replicas, and balancing would then copy them.

@@ -59,7 +59,8 @@ uint64_t ClusterStatus::compute_capacity_bytes(
     }
     domain_bytes[node->failure_domain] += entry.total.capacity_bytes;
   }
-  return compute_replicated_capacity(domain_bytes, map->settings.pool_replica_count);
+  return compute_replicated_capacity(domain_bytes,
+                                     count_storable_replicas(*map, domain_bytes.size()));
 }
 
 uint64_t ClusterStatus::estimate_storable_bytes() const {

@@ -491,10 +491,12 @@ Transition make_confirmation_transition(std::vector<ReplicaReport> replicas) {
   return make_replica_transition(
       std::move(replicas), [](MapEditor& editor, const ReplicaReport& report) {
         BaseSlice& base = editor.edit_pool_placement(report.base_index);
-        if (!base.has_three_complete_replicas || count_active_replicas(base) == 1) {
+        // The replica that was last in sync only needs space then, and nothing is written.
+        const bool is_offline = count_pool_replicas(base, ReplicaState::kInSync) == 0;
+        if (!base.has_three_complete_replicas || count_active_replicas(base) == 1 || is_offline) {
           base.may_use_sole_replica = true;
         }
-        allow_two_replicas(editor.get_map(), base);
+        if (!is_offline) allow_two_replicas(editor.get_map(), base);
       });
 }
 

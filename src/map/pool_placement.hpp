@@ -47,9 +47,9 @@ void plan_pool_replicas(MapEditor& editor);
 
 // Changes the target. Names the missing replicas, or chooses those above it.
 Result<void> set_pool_replica_count(MapEditor& editor, uint32_t count);
-// Whether `base` has more in-sync replicas than the target, and that of `shard` is to stay. The last
-// one may have the only disk that works, so it is dropped only once another has stored the pool
-// epoch, and reports that with make_caught_up_transition.
+// Whether `base` has more in-sync replicas than the target, and that of `shard` is to stay. The
+// last one may have the only disk that works, so it is dropped only once another has stored the
+// pool epoch, and reports that with make_caught_up_transition.
 bool can_confirm_drop(const ClusterMap& map, const BaseSlice& base, ShardId shard);
 Result<void> check_pool_replica_count(uint32_t count);
 

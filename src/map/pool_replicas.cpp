@@ -49,14 +49,18 @@ bool can_merge_without_down_nodes(const ClusterMap& map, const BaseSlice& base) 
                           }) &&
       is_rule_enabled("pool.unverified_replica_awaits_others");
   const size_t down_count = count_down_domains(map, base);
-  // One of the three is up and intact, even if one unverified disk is an old copy.
+  const bool is_complete_replica_up =
+      std::ranges::any_of(base.pool_replicas | std::views::filter(is_up), is_complete);
+  // One of the three is up and intact, even if one unverified disk is an old copy. A sole replica
+  // is not skipped, because it may have released the versions that its undo would need.
   if (base.has_three_complete_replicas && is_rule_enabled("pool.merge_two_of_three") &&
+      (is_complete_replica_up || !base.may_use_sole_replica) &&
       down_count + base.destroyed_replica_count + (may_be_rolled_back ? 1 : 0) <
           kMaxPoolReplicaCount) {
     return true;
   }
   if (may_be_rolled_back) return false;
-  if (std::ranges::any_of(base.pool_replicas | std::views::filter(is_up), is_complete)) return true;
+  if (is_complete_replica_up) return true;
   // Each write and each confirmation of a read has then reached two failure domains.
   return down_count <= 1 && base.destroyed_replica_count == 0 &&
          (!base.may_use_sole_replica || !is_rule_enabled("pool.await_sole_replica"));

@@ -162,8 +162,12 @@ size_t count_pool_domains(const ClusterMap& map) {
   return domains.size();
 }
 
+uint32_t count_storable_replicas(const ClusterMap& map, size_t domain_count) {
+  return std::clamp<size_t>(domain_count, kMinPoolReplicaCount, map.settings.pool_replica_count);
+}
+
 uint64_t estimate_usable_bytes(const ClusterMap& map) {
-  const uint32_t replica_count = map.settings.pool_replica_count;
+  const uint32_t replica_count = count_storable_replicas(map, count_pool_domains(map));
   DomainCapacities capacities;
   uint64_t used_bytes = 0;
   uint64_t shard_count = 0;

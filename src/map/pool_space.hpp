@@ -71,6 +71,8 @@ uint64_t subtract_index_pages(const ClusterMap& map, uint64_t capacity_bytes, ui
                               uint64_t shard_count);
 // Counts the failure domains of the nodes that estimate_usable_bytes counts.
 size_t count_pool_domains(const ClusterMap& map);
+// Returns the replicas of a block in `domain_count` failure domains, which may be below the target.
+uint32_t count_storable_replicas(const ClusterMap& map, size_t domain_count);
 // Returns the data that the pool can rebuild after any failure domain has failed. With no more
 // domains than replicas nothing is rebuilt, and it is all that fits. Nodes that are down count, and
 // those that an administrator has drained do not.

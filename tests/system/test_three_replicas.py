@@ -91,3 +91,11 @@ def test_three_replicas_need_the_space_and_three_failure_domains(start_cluster):
     result = cluster.run_command("pool", "set", "--replicas", 3, expected_status=1)
     assert "need 3 failure domains" in result.stderr
     assert cluster.get_status()["pool_replicas"] == 2
+
+
+def test_two_of_three_failure_domains_report_their_capacity(start_cluster):
+    cluster = start_cluster(controllers=2, pool_replicas=3)
+    storable_bytes = cluster.get_status()["storable_bytes"]
+    cluster.kill_nodes("pool-1")
+    cluster.wait_for_state("pool-1", "down")
+    assert cluster.get_status()["storable_bytes"] == pytest.approx(storable_bytes, rel=0.05)

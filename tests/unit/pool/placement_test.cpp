@@ -185,6 +185,35 @@ TEST_F(PoolPlacement, CountIsNotLoweredBeforeAnEvictionIsConfirmed) {
   EXPECT_TRUE(set_replica_count(2));
 }
 
+// After a power failure, the replica that was last in sync may need the space of kept versions.
+TEST_F(PoolPlacement, MarkOfAnOfflineSoleReplicaKeepsThreeComplete) {
+  for (const char* domain : {"a", "b", "c", "d"}) add_node(domain);
+  ASSERT_TRUE(set_replica_count(3));
+  const auto get_base = [&] { return store.get_map()->base_slices[0]; };
+  const auto get_node_id = [&](size_t index) {
+    return get_base()->pool_replicas.at(index).shard.node;
+  };
+  for (const size_t index : {0, 1, 2}) restart_node(get_node_id(index), false);
+  ASSERT_TRUE(get_base()->pool_replicas[2].was_last_in_sync);
+  ASSERT_TRUE(get_base()->pool_replicas[2].unverified);
+  ASSERT_TRUE(
+      commit_transition(store, make_confirmation_transition({{0, get_base()->pool_epoch}})));
+  EXPECT_TRUE(get_base()->may_use_sole_replica);
+  evict(get_node_id(3));
+  EXPECT_TRUE(can_merge_without_down_nodes(*store.get_map(), *get_base()));
+  restart_node(get_node_id(3), false);
+  evict(get_node_id(2));
+  EXPECT_FALSE(can_merge_without_down_nodes(*store.get_map(), *get_base()));
+}
+
+TEST_F(PoolPlacement, TwoDomainsHaveUsableBytesWithATargetOfThree) {
+  for (const char* domain : {"a", "b"}) add_node(domain);
+  const uint64_t usable_bytes = estimate_usable_bytes(*store.get_map());
+  ClusterMap map = *store.get_map();
+  map.settings.pool_replica_count = 3;
+  EXPECT_NEAR(estimate_usable_bytes(map), usable_bytes, 0.01 * kTebibyte);
+}
+
 TEST_F(PoolPlacement, DestroyedReplacementOfThreeCompleteReplicasDoesNotCount) {
   for (const char* domain : {"a", "b", "c", "d"}) add_node(domain);
   ASSERT_TRUE(set_replica_count(3));

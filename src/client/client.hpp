@@ -28,7 +28,7 @@ struct ClientOptions {
   // A query, or a trim that is not atomic, of this length first lists the extents with data.
   uint64_t min_listed_length = kMaxRequestSize + 1;
   // The session asks to become the sole writer of a volume after this many flushes of it, and
-  // then at this interval.
+  // then once in each interval with more than 8 flushes per second.
   uint32_t sole_writer_flush_count = 8;
   Duration sole_writer_request_interval = std::chrono::seconds(1);
   // Of the configured controllers. A stalled client asks them for the map too, since its own map

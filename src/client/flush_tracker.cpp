@@ -5,6 +5,13 @@
 #include "base/test_hooks.hpp"
 
 namespace symblock {
+namespace {
+
+// A grant costs a message to every shard and a map version, which is more than rarer flushes
+// would save (journal/database-workload.md).
+constexpr Duration kMaxMeanFlushInterval = std::chrono::milliseconds(125);
+
+}  // namespace
 
 void FlushTracker::add_extents(VolumeState& volume, uint64_t offset, uint32_t length) {
   ++write_number_;
@@ -36,10 +43,18 @@ FlushScope FlushTracker::start_flush(VolumeId volume_id, Timestamp time, bool is
   VolumeState& volume = entry.value();
   if (is_new) volume.unlisted_write_number = write_number_;
   FlushScope scope{volume_id, write_number_};
+  if (time >= volume.interval_end_time) {
+    volume.interval_end_time = time + candidate_interval_;
+    volume.interval_flush_count = 0;
+    volume.has_interval_candidate = false;
+  }
+  ++volume.interval_flush_count;
   if (++volume.flush_count <= full_flush_count_ || is_full || volume.unlisted_write_number)
     return scope;
-  const bool is_candidate = !volume.extents.empty() && time >= volume.next_candidate_time;
-  if (is_candidate) volume.next_candidate_time = time + candidate_interval_;
+  const bool is_candidate =
+      !volume.extents.empty() &&
+      volume.interval_flush_count > candidate_interval_ / kMaxMeanFlushInterval &&
+      !std::exchange(volume.has_interval_candidate, true);
   append_value(scope.payload, FlushListingHeader{volume.last_flush.second, is_candidate ? 1U : 0U});
   for (const WrittenExtent& extent : volume.extents) append_value(scope.payload, extent.range);
   if (!volume.extents.empty()) scope.last_block = volume.extents.back().range.last_block;

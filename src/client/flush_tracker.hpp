@@ -25,8 +25,8 @@ struct FlushScope {
 
 class FlushTracker {
  public:
-  // The first `full_flush_count` flushes of each volume list no extents. After those, one per
-  // `candidate_interval` asks to become the sole writer, which costs a message to every shard.
+  // The first `full_flush_count` flushes of each volume list no extents. After those, one in each
+  // `candidate_interval` with frequent flushes asks to become the sole writer.
   FlushTracker(uint32_t full_flush_count, Duration candidate_interval)
       : full_flush_count_(full_flush_count), candidate_interval_(candidate_interval) {}
 
@@ -52,7 +52,9 @@ class FlushTracker {
     // The highest write_number of the flushes that have succeeded, and that flush's map version.
     std::pair<uint64_t, MapVersion> last_flush;
     uint64_t flush_count = 0;
-    Timestamp next_candidate_time{};
+    Timestamp interval_end_time{};
+    int64_t interval_flush_count = 0;
+    bool has_interval_candidate = false;
   };
 
   void add_extents(VolumeState& volume, uint64_t offset, uint32_t length);

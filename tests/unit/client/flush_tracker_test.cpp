@@ -81,12 +81,22 @@ TEST_F(FlushTrackerTest, OneFlushWithWritesPerIntervalIsACandidate) {
     return load_value<FlushListingHeader>(start_flush().payload.data()).is_candidate != 0;
   };
   finish_first_flushes();
-  EXPECT_FALSE(is_candidate());
+  for (int count = 0; count < 10; ++count) EXPECT_FALSE(is_candidate());
   write_extent(1);
   EXPECT_TRUE(is_candidate());
   EXPECT_FALSE(is_candidate());
   time += std::chrono::seconds(1);
+  for (int count = 0; count < 8; ++count) EXPECT_FALSE(is_candidate());
   EXPECT_TRUE(is_candidate());
+}
+
+TEST_F(FlushTrackerTest, InfrequentFlushesAreNeverCandidates) {
+  finish_first_flushes();
+  write_extent(1);
+  for (int count = 0; count < 100; ++count) {
+    time += std::chrono::milliseconds(200);
+    EXPECT_EQ(load_value<FlushListingHeader>(start_flush().payload.data()).is_candidate, 0U);
+  }
 }
 
 TEST_F(FlushTrackerTest, BaseVersionIsThatOfTheFlushThatCoveredTheLastWrite) {

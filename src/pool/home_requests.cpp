@@ -99,8 +99,7 @@ bool HomeRequests::handle_write(const RequestOrigin& origin, ByteSpan body) {
   write.slot_count = estimate_slot_count(write.counts.written_count, operation_count);
   if (write.is_urgent()) {
     context_.store.get_host_activity().record_urgent_write();
-    // Under load it would poll all the time, and delay plain requests (journal/commit-path.md).
-    if ((request->flags & kPoolWriteIsFromBusyShard) == 0) context_.scheduler.expect_input();
+    if ((request->flags & kPoolWriteNeedsPolling) != 0) context_.scheduler.expect_input();
   }
 
   auto& queue = write.is_urgent() ? waiting_urgent_writes_ : waiting_destage_writes_;

@@ -17,8 +17,8 @@ inline constexpr uint32_t kMaxPoolWriteSize = 2 * kExtentSize;
 
 // A host is waiting for the write, which may therefore use the space that destage may not.
 inline constexpr uint32_t kPoolWriteIsUrgent = 1U << 0;
-// The sender has many host requests, so the receiver does not poll for the next urgent write.
-inline constexpr uint32_t kPoolWriteIsFromBusyShard = 1U << 1;
+// The sender mostly serves commits, so the receiver polls for the next urgent write.
+inline constexpr uint32_t kPoolWriteNeedsPolling = 1U << 1;
 
 // kPoolWrite: followed by up to kMaxPoolWriteSize bytes of records, which are applied in order and
 // all or none. The reply means that they are durable. Records of deleted volumes and completion

@@ -18,11 +18,13 @@ bool DurableWriter::can_write_through() const {
 void DurableWriter::send_records(bool is_urgent, size_t size,
                                  const PoolClient::PayloadWriter& write_records,
                                  PoolClient::Callback callback) {
+  // A pool shard that always polls delays plain requests (journal/database-workload.md).
+  const bool needs_polling = is_urgent && home_.shard.flusher.has_recent_commit() &&
+                             !home_.shard.destage_scheduler.is_shard_busy();
   const PoolWriteRequest request{
       .slice_key = home_.get_first_key(),
       .version_floor = get_version_floor(),
-      .flags = (is_urgent ? kPoolWriteIsUrgent : 0) |
-               (home_.shard.destage_scheduler.is_shard_busy() ? kPoolWriteIsFromBusyShard : 0)};
+      .flags = (is_urgent ? kPoolWriteIsUrgent : 0) | (needs_polling ? kPoolWriteNeedsPolling : 0)};
   if (is_urgent) home_.shard.reactor.expect_input();
   home_.shard.pool.send_write(request, size, write_records, std::move(callback));
 }

@@ -26,8 +26,15 @@ class FlushPredictor {
     FlushPattern& pattern = volumes_[volume_id];
     pattern.flush_time = time;
     if (pattern.write_count == 0) return;
+    record_commit(time);
     pattern.expected_count = pattern.write_count == pattern.last_count ? pattern.write_count : 0;
     pattern.last_count = std::exchange(pattern.write_count, 0);
+  }
+
+  // A commit is a write-through, or a flush that closely follows another one and a write.
+  void record_commit(Timestamp time) { last_commit_time_ = time; }
+  [[nodiscard]] bool has_recent_commit(Timestamp time) const {
+    return last_commit_time_ >= time - kMaxFlushInterval;
   }
 
   void erase_idle_volumes(Timestamp time) {
@@ -48,6 +55,7 @@ class FlushPredictor {
   };
 
   tsl::robin_map<VolumeId, FlushPattern, IntegerHash> volumes_;
+  Timestamp last_commit_time_ = Timestamp::min();
 };
 
 }  // namespace symblock

@@ -87,6 +87,12 @@ void ShardFlusher::record_write(const RecordHeader& header) {
   add_requester(volume_id, {FlushRequester::Kind::kPrediction});
 }
 
+void ShardFlusher::record_write_through() { predictor_.record_commit(context_.reactor.get_time()); }
+
+bool ShardFlusher::has_recent_commit() const {
+  return predictor_.has_recent_commit(context_.reactor.get_time());
+}
+
 void ShardFlusher::handle_tick() {
   should_check_barriers_ = true;
   predictor_.erase_idle_volumes(context_.reactor.get_time());

@@ -48,6 +48,8 @@ class ShardFlusher {
   void start_local_flush(VolumeId volume_id);
   // A home has committed a record to the caches, and has not acknowledged it yet.
   void record_write(const RecordHeader& header);
+  void record_write_through();
+  [[nodiscard]] bool has_recent_commit() const;
   void record_new_home() { has_new_home_ = true; }
   // Runs after the slices have adopted the map.
   void handle_map();

@@ -240,6 +240,7 @@ void RecordCommitter::write_through(VolumeId volume_id, VolumeQueue& queue) {
     };
     record_probe(queue.in_flight_count == 0 ? "controller.write_through"
                                             : "controller.write_through_pipelined");
+    home_.shard.flusher.record_write_through();
     writer_.send_records(true, size, write_records, home_.bind_pool_callback(handle_reply));
     ++queue.in_flight_count;
     queue.is_pipelining = std::ranges::all_of(records, is_self_contained);

@@ -49,6 +49,7 @@
 - [Dirty marks, and hosts after a loss](dirty-marks.md)
 - [The latency of FUA writes and flushes](durable-latency.md)
 - [The path of a commit, and flushes beside plain requests](commit-path.md)
+- [Why `vireo-databases` was slower than in 0.3.0](database-workload.md)
 - [A flush that does not ask every shard](sole-writers.md)
 - [Flushes made a takeover collapse](flush-collapse.md)
 - [Destage on flush, or a journal](flush-journal.md)

@@ -60,6 +60,6 @@ Several groups in flight would remove that wait. They were not built: recovery r
 - There is no write amplification to remove. At 160,000 ops/s the disk took 560 MB/s, and the hosts' writes on two replicas are 920 MB/s. But the pool also read 405 MB/s, presumably to collect
   segments, and the disk took 1,400 to 4,600 syncs/s. Reading only a segment's live blocks is the next step.
 - **Unexplained:** with the 30 logs and two shards at 40,000 ops/s, this build had 4,000 to 5,000 commits/s and 0.3.0 had 10,000. Neither pacing nor partial flushes changed that. Later in that run the disk
-  fell to 67 syncs/s, and flushes took 369 ms, so the disk may already have been throttled. The polling is the other suspect.
+  fell to 67 syncs/s, and flushes took 369 ms, so the disk may already have been throttled. The polling is the other suspect. [A later entry](database-workload.md) examines these results.
 
 Passes under pressure now take at least 16 blocks of a slice, since a message carried 1.7. That change was not measured again.

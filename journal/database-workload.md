@@ -29,6 +29,7 @@ Alternating runs. In the first two rows the pool is in RAM, and hosts avoid the 
 | Cores of the pool shards | 1.2 | 2.7 | 0.24, 0.29 |
 | One unloaded commit, pool in RAM, µs | | 195 | 207 |
 | Commits/s with the pool on disk, two shards, 10,000 ops/s | 8,900, 10,100 | 8,700, 14,700 | 13,900, with only the second change |
+| The same in a later series, whose single seconds had 5,200 to 17,100 | 7,100, 8,800 | | 12,600, 11,000 |
 
 The pool still polls for the unloaded commit, with 1.8 cores against 1.7.
 

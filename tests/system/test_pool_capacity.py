@@ -4,6 +4,7 @@ import contextlib
 import os
 import shutil
 import subprocess
+import time
 
 import pytest
 
@@ -14,6 +15,7 @@ from volume_data import (MIB, assert_contents, create_filled_volume, empty_cache
                          measure_disk_usage, open_disk, run_tool)
 
 FOUR_MACHINES = {"controllers": 2, "pool_nodes": 4, "pool_capacity": "192M"}
+USAGE_REPORT_SECONDS = 2  # Twice the interval at which a pool shard reports its size.
 CAPACITY_RISK = "after its largest failure domain fails"
 requires_mounts = pytest.mark.skipif(os.geteuid() != 0, reason="mounts need root")
 
@@ -42,6 +44,8 @@ def test_status_says_that_a_rebuild_is_blocked_until_a_node_is_added(start_clust
     assert status["usable_bytes"] < status["used_bytes"] < status["storable_bytes"]
     assert CAPACITY_RISK in get_risks(cluster)
 
+    # The forecast is wrong until the map has the sizes: see docs/known-issues.md.
+    time.sleep(USAGE_REPORT_SECONDS)
     cluster.kill_nodes("pool-1")
     wait_until(lambda: "The rebuild is blocked" in get_risks(cluster), "the blocked rebuild")
     status = cluster.get_status()

@@ -36,4 +36,5 @@ keeping hosts off those CPUs lowered the requests above 1 ms from 22-39% to 9-26
 | Every process derives the shards' CPUs from the cluster file and its affinity mask | Chosen. `CPUAffinity` selects the CPUs, and `pin_shards = false` turns it off. |
 
 Two clusters on one machine derive the same CPUs. So a shard claims its CPU with an abstract socket name, and is not pinned if all are taken.
-Containers with separate network namespaces and the same CPUs do not see each other's claims.
+Containers with separate network namespaces and the same CPUs do not see each other's claims. Four such controllers on 8 vCPUs all took one CPU, and served
+45,000 ops/s against 141,000 unpinned. So outside the initial network namespace, shards are pinned only if all controllers have one address.

@@ -73,8 +73,20 @@ Shard-bound, the longest per second remains at 0.2 to 3.7 s. A closed loop keeps
 shares and not equal waits, so their queues probably drift apart like random walks. The seconds above 2 s were not traced. Serving the oldest request first would bound that, but a light host would then wait behind a heavy one.
 
 **At full size they did not improve.** [The final runs](../docs/performance.md#repeated-crashes) had 2.2 and 4.6 s, against 1.2 to 2.9 s before, with that day's other changes too.
-That is not bisected. The limit on reservations is a suspect, because it serves tickets more slowly, but three small runs with stalls of 1.5 to 2.0 s showed no tickets.
-Reads waited nearly as long as writes in those.
+That is not bisected. Three small runs with stalls of 1.5 to 2.0 s showed no tickets, and reads waited nearly as long as writes in those.
+
+The limit on reservations was a suspect, because new requests may overtake its tickets. These single runs had 3 controllers and 32,768 requests in flight from 8 threads, on eight cores.
+
+| Build | Hosts | Longest stall, s | Most tickets | k ops/s |
+|---|---|---|---|---|
+| 0.3.0 | 600 | 6.0 | | 194 |
+| With the limit | 600 | 6.1 | 0 | 161 |
+| With the limit | 3,000 | 9.5, and growing | 21,000 | 111 |
+| Without it | 3,000 | 8.9, and growing | 25,000 | 82 |
+| With it, and confirmations as datagrams | 600 | 5.6 | 0 | 220 |
+| The same | 3,000 | 4.5 | 0 | 150 |
+
+So the limit does not explain the stalls. The tickets disappeared once confirmations no longer waited behind the backlog.
 
 ## Slow links
 

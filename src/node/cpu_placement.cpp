@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <filesystem>
 #include <fstream>
 
 #include "base/machine_resources.hpp"
@@ -20,11 +21,20 @@ bool is_first_thread_of_core(int cpu) {
 
 }  // namespace
 
-std::vector<int> choose_shard_cpus(const ClusterConfig& config, const std::string& address) {
+// Only the initial namespace has the machine-wide network settings.
+bool has_private_network() {
+  std::error_code error;
+  return !std::filesystem::exists("/proc/sys/net/core/netdev_max_backlog", error);
+}
+
+std::vector<int> choose_shard_cpus(const ClusterConfig& config, const std::string& address,
+                                   bool is_network_private) {
   uint32_t shard_count = 0;
   for (const ControllerConfig& controller : config.controllers) {
     if (is_same_address(controller.control_endpoint.host, address)) {
       shard_count += controller.shard_count;
+    } else if (is_network_private) {
+      return {};
     }
   }
   if (!config.pins_shards || choose_thread_count(1, UINT32_MAX) < 2 * shard_count) return {};

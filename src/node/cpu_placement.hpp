@@ -10,8 +10,13 @@
 
 namespace symblock {
 
+// Whether the calling thread is outside the machine's initial network namespace.
+bool has_private_network();
+
 // Every process at `address` derives the same CPUs, as long as all have the same affinity mask.
-// Returns none if the shards would take more than half of the CPUs.
-std::vector<int> choose_shard_cpus(const ClusterConfig& config, const std::string& address);
+// Returns none if the shards would take more than half of the CPUs, or if `is_network_private` and
+// controllers have other addresses too: those may be containers that would derive the same CPUs.
+std::vector<int> choose_shard_cpus(const ClusterConfig& config, const std::string& address,
+                                   bool is_network_private = has_private_network());
 
 }  // namespace symblock

@@ -20,12 +20,33 @@ TEST(CpuPlacement, ShardsOfOneAddressTakeAtMostHalfOfTheCpus) {
   add_placed_controller(config, "192.0.2.1", half_count);
   add_placed_controller(config, "192.0.2.2", half_count + 1);
   EXPECT_THAT(
-      choose_shard_cpus(config, "192.0.2.1"),
+      choose_shard_cpus(config, "192.0.2.1", /*is_network_private=*/false),
       testing::AllOf(testing::SizeIs(half_count), testing::IsSubsetOf(list_allowed_cpus())));
-  EXPECT_THAT(choose_shard_cpus(config, "192.0.2.2"), testing::IsEmpty());
-  EXPECT_THAT(choose_shard_cpus(config, "192.0.2.3"), testing::IsEmpty());
+  EXPECT_THAT(choose_shard_cpus(config, "192.0.2.2", /*is_network_private=*/false),
+              testing::IsEmpty());
+  EXPECT_THAT(choose_shard_cpus(config, "192.0.2.3", /*is_network_private=*/false),
+              testing::IsEmpty());
   config.pins_shards = false;
-  EXPECT_THAT(choose_shard_cpus(config, "192.0.2.1"), testing::IsEmpty());
+  EXPECT_THAT(choose_shard_cpus(config, "192.0.2.1", /*is_network_private=*/false),
+              testing::IsEmpty());
+}
+
+TEST(CpuPlacement, ContainerPinsShardsOnlyIfItHasAllControllers) {
+  const uint32_t half_count = choose_thread_count(1, UINT32_MAX) / 2;
+  ClusterConfig config;
+  add_placed_controller(config, "192.0.2.1", half_count);
+  EXPECT_THAT(choose_shard_cpus(config, "192.0.2.1", /*is_network_private=*/true),
+              testing::SizeIs(half_count));
+  add_placed_controller(config, "192.0.2.2", half_count);
+  EXPECT_THAT(choose_shard_cpus(config, "192.0.2.1", /*is_network_private=*/true),
+              testing::IsEmpty());
+}
+
+TEST(CpuPlacement, NewNetworkNamespaceIsPrivate) {
+  std::thread([] {
+    if (unshare(CLONE_NEWNET) != 0) GTEST_SKIP() << "a network namespace needs root";
+    EXPECT_TRUE(has_private_network());
+  }).join();
 }
 
 TEST(CpuPlacement, OnlyOneShardIsPinnedToACpuAtATime) {

@@ -4,6 +4,7 @@
 
 - [Design review](design-review.md)
 - [CPU placement](cpu-placement.md)
+- [The headline rate on the way to 0.4.0](headline-rate.md)
 - [Large messages without intermediate copies](direct-transfers.md)
 - [The event loop: batches, output buffers and polling](event-loop.md)
 - [Assumptions about NBD, etcd, io_uring and file systems](external-specifications.md)

@@ -2,7 +2,7 @@
 
 The main job, `vireo`, on one 32-vCPU VM over loopback. It has the customer's counts (8 controllers, 600 hosts, 3,000 volumes), but **not the customer's
 rate or cache size**: 300,000 ops/s instead of 2 million, and 1 GiB per controller instead of 512 GB. The data fits in the cache.
-That is about the highest rate at which this build [keeps p99 within 1 ms](../docs/performance.md#040-against-030). There are 2 shards per controller, and 12 threads for the hosts.
+That is about the highest rate at which this build [keeps p99 within 1 ms](headline-rate.md). There are 2 shards per controller, and 12 threads for the hosts.
 
 The build is 10202ae9 with temporary log lines for the takeover's phases. Cells list two runs without steal time. A third had 4.3%, and is reported last.
 

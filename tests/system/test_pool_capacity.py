@@ -61,6 +61,19 @@ def test_status_says_that_a_rebuild_is_blocked_until_a_node_is_added(start_clust
     assert disk.read(len(payload), 100 * MIB) == payload
 
 
+@pytest.mark.xfail(reason="the sizes in the map can be a second old", strict=False,
+                   raises=AssertionError)
+def test_status_promises_no_redundancy_just_after_the_pool_has_filled(start_cluster):
+    cluster = start_cluster(**FOUR_MACHINES)
+    capacity_bytes = sum(node["capacity_bytes"] for node in cluster.get_status()["pool_nodes"]) // 2
+    write_spread_data(cluster, capacity_bytes * 76 // 100)
+    cluster.kill_nodes("pool-1")
+    deadline = time.monotonic() + USAGE_REPORT_SECONDS
+    while time.monotonic() < deadline:
+        assert "Redundancy returns" not in get_risks(cluster)
+    assert "The rebuild is blocked" in get_risks(cluster)
+
+
 def test_a_pool_at_its_usable_bytes_rebuilds_a_failed_machine(start_cluster):
     cluster = start_cluster(**FOUR_MACHINES)
     usable_bytes = cluster.get_status()["usable_bytes"]

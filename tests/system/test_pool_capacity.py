@@ -46,11 +46,15 @@ def test_status_says_that_a_rebuild_is_blocked_until_a_node_is_added(start_clust
 
     # The forecast is wrong until the map has the sizes: see docs/known-issues.md.
     time.sleep(USAGE_REPORT_SECONDS)
+    # Index pages have lowered the capacities. The three other nodes stop copying at 95% of them.
+    status = cluster.get_status()
+    expected_bytes = 2 * status["used_bytes"] - 0.95 * sum(
+        node["capacity_bytes"] for node in status["pool_nodes"] if node["name"] != "pool-1")
     cluster.kill_nodes("pool-1")
     wait_until(lambda: "The rebuild is blocked" in get_risks(cluster), "the blocked rebuild")
     status = cluster.get_status()
-    # Three nodes would be 101% full, and stop copying at 95%.
-    assert 0 < status["blocked_rebuild_bytes"] < capacity_bytes // 5
+    # Each shard reports its size only within a tolerance, so the figure is an estimate.
+    assert status["blocked_rebuild_bytes"] == pytest.approx(expected_bytes, abs=capacity_bytes / 16)
     assert status["seconds_until_redundant"] is None
     assert "Redundancy returns" not in " ".join(status["risks"])
     assert min(list_values(cluster, "cluster_blocked_rebuild_bytes")) > 0

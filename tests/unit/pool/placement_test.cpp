@@ -178,6 +178,7 @@ TEST_F(PoolPlacement, CountIsNotLoweredBeforeAnEvictionIsConfirmed) {
   ASSERT_FALSE(result);
   EXPECT_EQ(result.error().code, EBUSY);
   std::vector<ReplicaReport> reports;
+  reports.reserve(kBaseSliceCount);
   for (uint32_t index = 0; index < kBaseSliceCount; ++index) {
     reports.push_back({index, store.get_map()->base_slices[index]->pool_epoch});
   }

@@ -67,6 +67,7 @@ void run_moving_slice(std::string_view rule, const std::function<void(Scenario&)
                       Duration move_interval = ControllerOptions().min_move_interval) {
   ClusterOptions options = make_moving_slice_options();
   options.controller.min_move_interval = move_interval;
+  EXPECT_EQ(run_script(script, options, 1), "");
   // A growing interval would let the request complete without `rule`.
   missing_rule = "double_move_interval";
   run_scenario(rule, script, options, RuleKind::kLiveness);

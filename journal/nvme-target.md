@@ -84,3 +84,14 @@ The fuzz target, with I/O, challenges and authentication, ran about 38,000 input
 
 Reservations, TLS, discovery on port 8009, and a target in the agent. Each host's session has its own connections to the shards, so requests of different hosts are not batched.
 The balancer does not count a gateway's load.
+
+## A history that no target can decide
+
+Take a host that keeps sending event requests on path A, and these two histories of one block:
+
+1. It sends write W on A, and the network delays it. The host abandons W, repeats it on path B, and then completes write X there. W arrives afterward.
+2. It completes a write of W's data on B, and then X. It then submits W on A, which arrives at once.
+
+A command has no submission time and no mark of a retry, so the targets receive the same bytes at the same times, and every probe is answered in both.
+P2 requires X to remain in the first history, and W to replace it in the second. Failing W in both would fail a healthy host's writes.
+So the fence needs a host that stops its event requests before it fails over, as Linux does.

@@ -6,6 +6,7 @@ namespace symblock {
 
 AdminOperationTraits get_operation_traits(AdminOperation operation) {
   using enum AdminOperation;
+  using enum AdminRole;
   using enum AdminSender;
   using enum Fencing;
   using enum Freshness;
@@ -13,53 +14,53 @@ AdminOperationTraits get_operation_traits(AdminOperation operation) {
   // NOLINTBEGIN(bugprone-branch-clone): one row per operation.
   // clang-format off
   switch (operation) {
-    case kFetchMap:            return {"", kAnyHost, kUnfenced, kUnchecked};
-    case kGetMetrics:          return {"", kAdministrator, kUnfenced, kUnchecked};
-    case kOpenSessions:        return {"", kAnyHost, kUnfenced, kUnchecked};
-    case kCloseSessions:       return {"session close", kAnyHost, kAwaited, kUnchecked};
-    case kRenewSessions:       return {"", kAnyHost, kUnfenced, kUnchecked};
-    case kCreateVolumes:       return {"volume create", kAdministrator, kUnfenced, kUnchecked};
-    case kResizeVolume:        return {"volume resize", kAdministrator, kUnfenced, kNamedVolumeId};
-    case kRenameVolume:        return {"volume rename", kAdministrator, kUnfenced, kNamedVolumeId};
-    case kDeleteVolumes:       return {"volume delete", kAdministrator, kUnfenced, kVolumeIds};
-    case kAcceptLoss:          return {"recover", kAdministrator, kUnfenced, kSendersMap};
-    case kStopCluster:         return {"cluster stop", kAdministrator, kUnfenced, kUnchecked};
-    case kResumeCluster:       return {"cluster resume", kAdministrator, kUnfenced, kFetchedMap};
-    case kDrainNode:           return {"drain", kAdministrator, kUnfenced, kUnchecked};
-    case kResumeNode:          return {"resume", kAdministrator, kUnfenced, kFetchedMap};
-    case kRemoveNode:          return {"remove", kAdministrator, kUnfenced, kFetchedMap};
-    case kScrubPool:           return {"", kAdministrator, kUnfenced, kUnchecked};
-    case kSetVolumePolicy:     return {"volume set", kAdministrator, kAwaited, kFetchedMap};
-    case kReportOpenVolumes:   return {"", kAnyHost, kUnfenced, kUnchecked};
-    case kGetVolumeUsage:      return {"", kAdministrator, kUnfenced, kUnchecked};
-    case kListOpenVolumes:     return {"", kAdministrator, kUnfenced, kUnchecked};
-    case kSealVolumes:         return {"", kAdministrator, kAwaited, kVolumeIds};
-    case kUnsealVolumes:       return {"", kAdministrator, kUnfenced, kUnchecked};
-    case kDeleteSealedVolumes: return {"volume delete", kAdministrator, kUnfenced, kVolumeIds};
-    case kPauseBalancer:       return {"balancer pause", kAdministrator, kUnfenced, kUnchecked};
-    case kResumeBalancer:      return {"balancer resume", kAdministrator, kUnfenced, kUnchecked};
-    case kMoveSlice:           return {"slice move", kAdministrator, kUnfenced, kUnchecked};
-    case kSetPoolReplicas:     return {"pool set", kAdministrator, kUnfenced, kFetchedMap};
-    case kCreateHost:          return {"host create", kAdministrator, kUnfenced, kUnchecked};
-    case kRekeyHost:           return {"host rekey", kAdministrator, kAwaited, kFetchedMap};
-    case kDeleteHost:          return {"host delete", kAdministrator, kAwaited, kFetchedMap};
-    case kFenceHost:           return {"host fence", kAdministrator, kAwaited, kUnchecked};
-    case kUnfenceHost:         return {"host unfence", kAdministrator, kUnfenced, kFetchedMap};
-    case kGrantVolumes:        return {"host grant", kAdministrator, kAwaited, kFetchedMap};
-    case kRevokeVolumes:       return {"host revoke", kAdministrator, kAwaited, kUnchecked};
-    case kRecordDamageReport:  return {"", kAdministrator, kUnfenced, kUnchecked};
-    case kUpdateAttachments:   return {"", kAnyHost, kUnfenced, kUnchecked};
-    case kDetachClients:       return {"volume detach", kAdministrator, kUnfenced, kUnchecked};
-    case kPinVolume:           return {"volume attach", kAnyHost, kUnfenced, kUnchecked};
-    case kCreateSnapshots:     return {"snapshot create", kAnyHost, kUnfenced, kUnchecked};
-    case kFlushSnapshots:      return {"", kAnyHost, kUnfenced, kUnchecked};
-    case kDeleteSnapshots:     return {"snapshot delete", kAdministrator, kUnfenced, kUnchecked};
-    case kHoldSnapshots:       return {"snapshot hold", kAdministrator, kUnfenced, kUnchecked};
-    case kReleaseSnapshots:    return {"snapshot release", kAdministrator, kUnfenced, kUnchecked};
+    case kFetchMap:            return {"", kViewer, kAnyHost, kUnfenced, kUnchecked};
+    case kGetMetrics:          return {"", kViewer, kNoHost, kUnfenced, kUnchecked};
+    case kOpenSessions:        return {"", kOperator, kAnyHost, kUnfenced, kUnchecked};
+    case kCloseSessions:       return {"session close", kOperator, kAnyHost, kAwaited, kUnchecked};
+    case kRenewSessions:       return {"", kOperator, kAnyHost, kUnfenced, kUnchecked};
+    case kCreateVolumes:       return {"volume create", kOperator, kNoHost, kUnfenced, kUnchecked};
+    case kResizeVolume:        return {"volume resize", kOperator, kNoHost, kUnfenced, kNamedVolumeId};
+    case kRenameVolume:        return {"volume rename", kOperator, kNoHost, kUnfenced, kNamedVolumeId};
+    case kDeleteVolumes:       return {"volume delete", kOperator, kNoHost, kUnfenced, kVolumeIds};
+    case kAcceptLoss:          return {"recover", kAdministrator, kNoHost, kUnfenced, kSendersMap};
+    case kStopCluster:         return {"cluster stop", kAdministrator, kNoHost, kUnfenced, kUnchecked};
+    case kResumeCluster:       return {"cluster resume", kAdministrator, kNoHost, kUnfenced, kFetchedMap};
+    case kDrainNode:           return {"drain", kAdministrator, kNoHost, kUnfenced, kUnchecked};
+    case kResumeNode:          return {"resume", kAdministrator, kNoHost, kUnfenced, kFetchedMap};
+    case kRemoveNode:          return {"remove", kAdministrator, kNoHost, kUnfenced, kFetchedMap};
+    case kScrubPool:           return {"", kAdministrator, kNoHost, kUnfenced, kUnchecked};
+    case kSetVolumePolicy:     return {"volume set", kOperator, kNoHost, kAwaited, kFetchedMap};
+    case kReportOpenVolumes:   return {"", kOperator, kAnyHost, kUnfenced, kUnchecked};
+    case kGetVolumeUsage:      return {"", kViewer, kNoHost, kUnfenced, kUnchecked};
+    case kListOpenVolumes:     return {"", kViewer, kNoHost, kUnfenced, kUnchecked};
+    case kSealVolumes:         return {"", kOperator, kNoHost, kAwaited, kVolumeIds};
+    case kUnsealVolumes:       return {"", kOperator, kNoHost, kUnfenced, kUnchecked};
+    case kDeleteSealedVolumes: return {"volume delete", kOperator, kNoHost, kUnfenced, kVolumeIds};
+    case kPauseBalancer:       return {"balancer pause", kAdministrator, kNoHost, kUnfenced, kUnchecked};
+    case kResumeBalancer:      return {"balancer resume", kAdministrator, kNoHost, kUnfenced, kUnchecked};
+    case kMoveSlice:           return {"slice move", kAdministrator, kNoHost, kUnfenced, kUnchecked};
+    case kSetPoolReplicas:     return {"pool set", kAdministrator, kNoHost, kUnfenced, kFetchedMap};
+    case kCreateHost:          return {"host create", kOperator, kNoHost, kUnfenced, kUnchecked};
+    case kRekeyHost:           return {"host rekey", kOperator, kNoHost, kAwaited, kFetchedMap};
+    case kDeleteHost:          return {"host delete", kOperator, kNoHost, kAwaited, kFetchedMap};
+    case kFenceHost:           return {"host fence", kOperator, kNoHost, kAwaited, kUnchecked};
+    case kUnfenceHost:         return {"host unfence", kOperator, kNoHost, kUnfenced, kFetchedMap};
+    case kGrantVolumes:        return {"host grant", kOperator, kNoHost, kAwaited, kFetchedMap};
+    case kRevokeVolumes:       return {"host revoke", kOperator, kNoHost, kAwaited, kUnchecked};
+    case kRecordDamageReport:  return {"", kAdministrator, kNoHost, kUnfenced, kUnchecked};
+    case kUpdateAttachments:   return {"", kOperator, kAnyHost, kUnfenced, kUnchecked};
+    case kDetachClients:       return {"volume detach", kOperator, kNoHost, kUnfenced, kUnchecked};
+    case kPinVolume:           return {"volume attach", kOperator, kAnyHost, kUnfenced, kUnchecked};
+    case kCreateSnapshots:     return {"snapshot create", kOperator, kAnyHost, kUnfenced, kUnchecked};
+    case kFlushSnapshots:      return {"", kOperator, kAnyHost, kUnfenced, kUnchecked};
+    case kDeleteSnapshots:     return {"snapshot delete", kOperator, kNoHost, kUnfenced, kUnchecked};
+    case kHoldSnapshots:       return {"snapshot hold", kOperator, kNoHost, kUnfenced, kUnchecked};
+    case kReleaseSnapshots:    return {"snapshot release", kOperator, kNoHost, kUnfenced, kUnchecked};
   }
   // clang-format on
   // NOLINTEND(bugprone-branch-clone)
-  return {};
+  return {"", kAdministrator, kNoHost, kUnfenced, kUnchecked};
 }
 
 tl::unexpected<Error> make_administrator_error(std::string_view host_name) {

@@ -4,11 +4,12 @@
 #include <string_view>
 
 #include "admin/admin_messages.hpp"
+#include "base/admin_role.hpp"
 
 namespace symblock {
 
-// Who may send the operation.
-enum class AdminSender : uint8_t { kAdministrator, kAnyHost };
+// Whether hosts may send the operation.
+enum class AdminSender : uint8_t { kNoHost, kAnyHost };
 
 // Whether the reply waits until the writes that the request forbids have finished or been undone.
 enum class Fencing : uint8_t { kUnfenced, kAwaited };
@@ -25,15 +26,16 @@ enum class Freshness : uint8_t {
 
 struct AdminOperationTraits {
   std::string_view name;  // Its command in the audit log, or empty if it is not logged.
-  AdminSender sender = AdminSender::kAdministrator;
-  Fencing fencing = Fencing::kUnfenced;
-  Freshness freshness = Freshness::kUnchecked;
+  AdminRole role;         // The lowest role that may send it.
+  AdminSender sender;
+  Fencing fencing;
+  Freshness freshness;
 };
 
-// An unknown operation has the defaults.
+// An unknown operation needs the highest role.
 [[nodiscard]] AdminOperationTraits get_operation_traits(AdminOperation operation);
 
-// The refusal of an AdminSender::kAdministrator operation.
+// The refusal of an AdminSender::kNoHost operation.
 [[nodiscard]] tl::unexpected<Error> make_administrator_error(std::string_view host_name);
 
 // Fencing::kAwaited, unless the arguments of `request` waive it or forbid no write.

@@ -130,8 +130,24 @@ enum class AdminOperation : uint8_t {
   kDeleteSnapshots = 98,  // detaches_clients.
   kHoldSnapshots = 99,
   kReleaseSnapshots = 100,
+  // The steps of map/volume_rollback.hpp. The first takes names and ids as kFlushSnapshots does,
+  // detaches_clients and creation_time. It returns as kCreateSnapshots does, for the snapshot of
+  // the discarded contents.
+  kBeginRollback = 104,
+  kFinishRollback = 105,  // ids of volumes, and rollback_version. names are for the audit log.
+  // name, schedule, and names and ids of volumes, as for kDeleteVolumes.
+  kCreateSchedule = 106,  // creation_time.
+  kSetSchedule = 107,     // Without names, it keeps its volumes.
+  kDeleteSchedule = 108,  // Only name.
 
   kSetPoolReplicas = 128,  // count. Returns at once; replicas are copied in the background.
+};
+
+// The fields of Schedule that a request sets.
+struct ScheduleOptions {
+  std::optional<uint32_t> interval_seconds;
+  std::optional<uint32_t> keep_count;
+  std::optional<FullPoolAction> full_pool_action;
 };
 
 struct AdminRequest {
@@ -159,6 +175,8 @@ struct AdminRequest {
   bool includes_snapshots = false;
   uint64_t creation_time = 0;  // As in Snapshot.
   NvmeIdentity nvme;
+  ScheduleOptions schedule;
+  MapVersion rollback_version = 0;
 };
 
 // The body of kAdminRequest. Retries repeat it unchanged, and the map's receipts ensure that it

@@ -57,6 +57,11 @@ AdminOperationTraits get_operation_traits(AdminOperation operation) {
     case kDeleteSnapshots:     return {"snapshot delete", kOperator, kNoHost, kUnfenced, kUnchecked};
     case kHoldSnapshots:       return {"snapshot hold", kOperator, kNoHost, kUnfenced, kUnchecked};
     case kReleaseSnapshots:    return {"snapshot release", kOperator, kNoHost, kUnfenced, kUnchecked};
+    case kBeginRollback:       return {"volume rollback", kOperator, kNoHost, kUnfenced, kSendersMap};
+    case kFinishRollback:      return {"volume reopen", kOperator, kNoHost, kUnfenced, kUnchecked};
+    case kCreateSchedule:      return {"schedule create", kOperator, kNoHost, kUnfenced, kVolumeIds};
+    case kSetSchedule:         return {"schedule set", kOperator, kNoHost, kUnfenced, kFetchedMap};
+    case kDeleteSchedule:      return {"schedule delete", kOperator, kNoHost, kUnfenced, kFetchedMap};
   }
   // clang-format on
   // NOLINTEND(bugprone-branch-clone)

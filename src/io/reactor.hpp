@@ -105,6 +105,8 @@ class Reactor {
 
   // Returns the time at which the current batch of events began.
   [[nodiscard]] virtual Timestamp get_time() const = 0;
+  // Returns nanoseconds since the Unix epoch. It may jump, and differs between machines.
+  [[nodiscard]] virtual uint64_t get_wall_time() const = 0;
   // Returns how long connections with low priority wait for their turn at present.
   [[nodiscard]] virtual Duration get_input_delay() const { return {}; }
   // Polls for a short time instead of sleeping, because a host waits for the next event.

@@ -42,6 +42,7 @@ class UringLoop final : public UringReactor, private CompletionTarget {
   ~UringLoop() override;
 
   [[nodiscard]] Timestamp get_time() const override;
+  [[nodiscard]] uint64_t get_wall_time() const override;
   [[nodiscard]] Duration get_input_delay() const override { return turn_queue_.get_delay(); }
   void expect_input() override { polling_policy_.expect_input(get_time()); }
   uint64_t generate_random() override { return random_(); }

@@ -298,9 +298,14 @@ struct Volume {
   SessionId sole_writer_id = 0;              // Or 0. See map/sole_writers.hpp.
   MapVersion sole_writer_version = 0;        // The map version that last set or revoked it.
   bool is_sole_writer_revoked = false;
+  // While it is closed for a rollback (map/volume_rollback.hpp): the map version that began the
+  // newest attempt, and the cut of the snapshot that it restores. Otherwise both are 0.
+  MapVersion rollback_version = 0;
+  MapVersion rollback_cut_version = 0;
 };
 
 using SnapshotId = uint64_t;  // Starts at 1 and is never reused.
+using ScheduleId = uint32_t;  // The same.
 
 enum class SnapshotState : uint8_t {
   kPreparing,  // It has only a prepare_version.
@@ -325,6 +330,25 @@ struct Snapshot {
   std::vector<VolumeId> volume_ids;  // Ascending, and not empty.
   SnapshotId first_id = 0;           // Of the snapshots of its request, which share their cut.
   std::vector<VolumeId> held_volume_ids{};  // Ascending. Their snapshots cannot be deleted.
+  ScheduleId schedule_id = 0;               // If a schedule has taken it. May be deleted.
+};
+
+// What a schedule does while the pool is nearly full.
+enum class FullPoolAction : uint8_t { kKeep, kDeleteOldest };
+
+// Takes a snapshot of its volumes once in each interval (map/schedule_runs.hpp).
+struct Schedule {
+  ScheduleId id = 0;
+  std::string name;
+  std::vector<VolumeId> volume_ids;  // Ascending. May be empty, and may have deleted volumes.
+  uint32_t interval_seconds = 0;
+  uint32_t keep_count = 0;  // The durable snapshots that each volume keeps.
+  FullPoolAction full_pool_action = FullPoolAction::kKeep;
+  MapVersion change_version = 0;  // The map version of an administrator's last change.
+  uint64_t creation_time = 0;     // As in Snapshot.
+  uint64_t last_run_time = 0;     // The creation_time of its last snapshot that was closed, or 0.
+  uint32_t skipped_volume_count = 0;  // Those that its last snapshot lacks.
+  uint32_t unpruned_count = 0;        // Expirations since it last raised Volume::prune_version.
 };
 
 // A map version for each kind of loss (map/data_loss.hpp).
@@ -461,6 +485,7 @@ struct ClusterSettings {
   MapVersion durable_version = 0;
   uint32_t next_namespace_id = 1;
   uint32_t pool_replica_count = kMinPoolReplicaCount;  // The target of each base slice.
+  ScheduleId next_schedule_id = 1;
 };
 
 // Ordered, so that iteration is deterministic.
@@ -487,6 +512,7 @@ struct ClusterMap {
   EntryTable<AttachmentId, Attachment> attachments;
   EntryTable<uint64_t, Proposer> proposers;
   EntryTable<SnapshotId, Snapshot> snapshots;
+  EntryTable<ScheduleId, Schedule> schedules;
   EntryTable<std::string, VolumeId> volume_ids;                // By name; derived from `volumes`.
   EntryTable<VolumeId, std::vector<SnapshotCut>> volume_cuts;  // Derived from `snapshots`.
   // The count is a power of two, at least 2. An unchanged base slice keeps its pointer, except

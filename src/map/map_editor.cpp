@@ -154,6 +154,16 @@ void MapEditor::erase_snapshot(SnapshotId id) {
   map_.volume_cuts = index_volume_cuts(map_, predecessor_.get());
 }
 
+void MapEditor::put_schedule(const Schedule& schedule) {
+  edited_schedules_.insert(schedule.id);
+  edit_table(&ClusterMap::schedules).insert_or_assign(schedule.id, schedule);
+}
+
+void MapEditor::erase_schedule(ScheduleId id) {
+  edited_schedules_.insert(id);
+  edit_table(&ClusterMap::schedules).erase(id);
+}
+
 void MapEditor::put_host(const Host& host) {
   edited_hosts_.insert(host.id);
   edit_table(&ClusterMap::hosts).insert_or_assign(host.id, host);
@@ -216,7 +226,8 @@ ByteVector MapEditor::encode_delta() const {
                    .hosts = collect_table_change(map_.hosts, edited_hosts_),
                    .attachments = collect_table_change(map_.attachments, edited_attachments_),
                    .proposers = collect_table_change(map_.proposers, edited_proposers_),
-                   .snapshots = collect_table_change(map_.snapshots, edited_snapshots_)};
+                   .snapshots = collect_table_change(map_.snapshots, edited_snapshots_),
+                   .schedules = collect_table_change(map_.schedules, edited_schedules_)};
   const std::vector<size_t> indexes = map_.list_changed_bases(predecessor_.get());
   change.base_slices.reserve(indexes.size());
   for (const size_t index : indexes) {

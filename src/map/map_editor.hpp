@@ -53,6 +53,8 @@ class MapEditor {
   // Erases those that have no volume. It derives the volumes' cuts only once.
   void replace_snapshots(const std::vector<Snapshot>& snapshots);
   void erase_snapshot(SnapshotId id);
+  void put_schedule(const Schedule& schedule);
+  void erase_schedule(ScheduleId id);
   void erase_proposer(uint64_t id);
   void erase_attachment(AttachmentId id);
   void erase_host(HostId id);
@@ -86,6 +88,7 @@ class MapEditor {
   std::set<AttachmentId> edited_attachments_;
   std::set<uint64_t> edited_proposers_;
   std::set<SnapshotId> edited_snapshots_;
+  std::set<ScheduleId> edited_schedules_;
   uint32_t allocated_session_count_ = 0;
   uint64_t edit_count_ = 0;
 };

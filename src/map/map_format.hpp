@@ -54,6 +54,7 @@ struct MapChange {
   TableChange<Attachment> attachments;
   TableChange<Proposer> proposers;
   TableChange<Snapshot> snapshots;
+  TableChange<Schedule> schedules;
 };
 
 // One change of an update, whose checksum has been verified.

@@ -132,6 +132,7 @@ ClusterMap make_sample_map() {
   map.attachments = make_table(change.attachments);
   map.proposers = make_table(change.proposers);
   map.snapshots = make_table(change.snapshots);
+  map.schedules = make_table(change.schedules);
   map.volume_cuts = index_volume_cuts(map, nullptr);
   for (const BaseSliceChange& base : change.base_slices) {
     map.base_slices.push_back(std::make_shared<const BaseSlice>(base.base_slice));

@@ -56,6 +56,8 @@ Timestamp SimulatedReactor::get_time() const {
   return clock_origin_ + (is_in_batch_ ? batch_time_ : world_.get_time());
 }
 
+uint64_t SimulatedReactor::get_wall_time() const { return world_.get_time().count(); }
+
 std::unique_ptr<Connection> SimulatedReactor::connect(const Endpoint& endpoint,
                                                       StreamHandler& handler) {
   return world_.get_network().connect(*this, endpoint, handler);

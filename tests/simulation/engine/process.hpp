@@ -19,6 +19,7 @@ class SimulatedReactor final : public Reactor,
   SimulatedReactor(World& world, std::string host, std::string name, Duration clock_origin);
 
   [[nodiscard]] Timestamp get_time() const override;
+  [[nodiscard]] uint64_t get_wall_time() const override;
   uint64_t generate_random() override { return world_.get_random().draw_bits(); }
   std::unique_ptr<Connection> connect(const Endpoint& endpoint, StreamHandler& handler) override;
   Result<std::unique_ptr<Registration>> listen(const Endpoint& endpoint,

@@ -141,6 +141,8 @@ enum class AdminOperation : uint8_t {
   kDeleteSchedule = 108,  // Only name.
 
   kSetPoolReplicas = 128,  // count. Returns at once; replicas are copied in the background.
+  kUndeleteVolume = 129,   // ids (one deleted volume), new_name. `name` is for the audit log.
+  kPurgeVolumes = 130,     // ids of deleted volumes. All or none. names are for the audit log.
 };
 
 // The fields of Schedule that a request sets.
@@ -177,6 +179,7 @@ struct AdminRequest {
   NvmeIdentity nvme;
   ScheduleOptions schedule;
   MapVersion rollback_version = 0;
+  bool purges = false;  // A deletion of volumes cannot be undone.
 };
 
 // The body of kAdminRequest. Retries repeat it unchanged, and the map's receipts ensure that it

@@ -41,6 +41,8 @@ AdminOperationTraits get_operation_traits(AdminOperation operation) {
     case kResumeBalancer:      return {"balancer resume", kAdministrator, kNoHost, kUnfenced, kUnchecked};
     case kMoveSlice:           return {"slice move", kAdministrator, kNoHost, kUnfenced, kUnchecked};
     case kSetPoolReplicas:     return {"pool set", kAdministrator, kNoHost, kUnfenced, kFetchedMap};
+    case kUndeleteVolume:      return {"volume undelete", kOperator, kNoHost, kUnfenced, kSendersMap};
+    case kPurgeVolumes:        return {"volume purge", kAdministrator, kNoHost, kUnfenced, kSendersMap};
     case kCreateHost:          return {"host create", kOperator, kNoHost, kUnfenced, kUnchecked};
     case kRekeyHost:           return {"host rekey", kOperator, kNoHost, kAwaited, kFetchedMap};
     case kDeleteHost:          return {"host delete", kOperator, kNoHost, kAwaited, kFetchedMap};

@@ -28,6 +28,11 @@ const Node* ClusterMap::find_node(std::string_view name) const {
 
 const Volume* ClusterMap::find_volume(VolumeId id) const { return volumes->find_value(id); }
 
+const Volume* ClusterMap::find_live_volume(VolumeId id) const {
+  const Volume* volume = find_volume(id);
+  return volume != nullptr && !volume->is_deleted() ? volume : nullptr;
+}
+
 const Volume* ClusterMap::find_volume(std::string_view name) const {
   const VolumeId* id = volume_ids->find_value(std::string(name));
   return id == nullptr ? nullptr : find_volume(*id);

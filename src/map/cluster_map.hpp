@@ -135,6 +135,8 @@ struct Placement {
 // A range of routing keys and its cached copies. No node has two copies of one slice, except that
 // the syncing copy may be a retained copy, or on another shard of the mirror's node.
 struct Slice {
+  static constexpr size_t kRequiredFieldCount = 15;
+
   RoutingKey first_key = 0;
   RoutingKey last_key = 0;
   MapVersion epoch = 0;  // The map version at which this entry last changed.
@@ -157,6 +159,8 @@ struct Slice {
   bool has_pre_loss_copies = false;
   // Shutdown markers up to this version are void (map/shutdown_markers.hpp).
   WriteVersion void_marker_version = 0;
+  // The map version of its first interim home (map/interim_homes.hpp), or 0 once it is clean.
+  MapVersion interim_version = 0;
 
   friend bool operator==(const Slice&, const Slice&) = default;
 };
@@ -302,6 +306,12 @@ struct Volume {
   // newest attempt, and the cut of the snapshot that it restores. Otherwise both are 0.
   MapVersion rollback_version = 0;
   MapVersion rollback_cut_version = 0;
+  // While it is deleted but not purged (map/deleted_volumes.hpp): the map version of the deletion,
+  // and its time in nanoseconds since the Unix epoch. Otherwise both are 0.
+  MapVersion deletion_version = 0;
+  uint64_t deletion_time = 0;
+
+  [[nodiscard]] bool is_deleted() const { return deletion_version != 0; }
 };
 
 using SnapshotId = uint64_t;  // Starts at 1 and is never reused.
@@ -513,7 +523,7 @@ struct ClusterMap {
   EntryTable<uint64_t, Proposer> proposers;
   EntryTable<SnapshotId, Snapshot> snapshots;
   EntryTable<ScheduleId, Schedule> schedules;
-  EntryTable<std::string, VolumeId> volume_ids;                // By name; derived from `volumes`.
+  EntryTable<std::string, VolumeId> volume_ids;                // By name; derived, if not deleted.
   EntryTable<VolumeId, std::vector<SnapshotCut>> volume_cuts;  // Derived from `snapshots`.
   // The count is a power of two, at least 2. An unchanged base slice keeps its pointer, except
   // across a snapshot.
@@ -555,8 +565,9 @@ struct ClusterMap {
   // Each returns null if there is no such entry.
   [[nodiscard]] const Node* find_node(NodeId id) const;
   [[nodiscard]] const Node* find_node(std::string_view name) const;
-  [[nodiscard]] const Volume* find_volume(VolumeId id) const;
-  [[nodiscard]] const Volume* find_volume(std::string_view name) const;
+  [[nodiscard]] const Volume* find_volume(VolumeId id) const;  // It may be deleted.
+  [[nodiscard]] const Volume* find_live_volume(VolumeId id) const;
+  [[nodiscard]] const Volume* find_volume(std::string_view name) const;  // It is not deleted.
   [[nodiscard]] const Session* find_session(SessionId id) const;
   [[nodiscard]] WriterId get_writer_id(SessionId id) const;
   [[nodiscard]] const Host* find_host(HostId id) const;

@@ -132,12 +132,13 @@ void AttachedVolume::confirm_probe() {
   writer_->confirm_probe();
 }
 
-Result<void> AttachedVolume::submit(FrontEndRequest& request) {
+Result<void> AttachedVolume::submit(FrontEndRequest& request, MapVersion base_cut_version) {
   if ((request.type == RequestType::kWrite || request.type == RequestType::kTrim) &&
       is_superseded()) {
     return make_error(EACCES, "a newer connection to {:?} has begun to write", target_.export_name);
   }
   request.volume = target_.volume;
+  request.volume.base_cut_version = base_cut_version;
   request.handler = this;
   request.writer = is_rule_enabled("frontend.writer_per_connection") ? &*writer_ : nullptr;
   return session_.client.submit(request).map([this] { ++unfinished_count_; });

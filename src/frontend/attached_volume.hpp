@@ -52,7 +52,7 @@ class AttachedVolume final : private CompletionHandler {
   void confirm_probe();
 
   // As Client::submit. Sets the request's volume, handler and writer.
-  Result<void> submit(FrontEndRequest& request);
+  Result<void> submit(FrontEndRequest& request, MapVersion base_cut_version = 0);
   [[nodiscard]] bool is_drained() const { return unfinished_count_ == 0; }
   [[nodiscard]] Status get_status() const;
 

@@ -107,8 +107,11 @@ void send_data_chunks(ReplyOutput& output, const RequestHeader& header, ByteSpan
   }
 }
 
-void send_block_status(ReplyOutput& output, const RequestHeader& header,
-                       const BlockRequest& request) {
+void send_block_status(ReplyOutput& output, const Export& target, const Request& request) {
+  const RequestHeader& header = request.header;
+  const MetaContext& context = target.contexts[request.context_index];
+  const uint32_t marked_state = context.base_cut_version != 0 ? kStateDirty : 0;
+  const uint32_t unmarked_state = context.base_cut_version != 0 ? 0 : kStateHoleAndZero;
   std::vector<BlockDescriptor> descriptors;
   const uint64_t start = request.offset % kBlockSize;
   const uint64_t end = start + request.get_covered_length();
@@ -117,14 +120,15 @@ void send_block_status(ReplyOutput& output, const RequestHeader& header,
     const uint64_t run_end = std::min(
         end, find_run_end(request.buffer, index, (end + kBlockSize - 1) / kBlockSize) * kBlockSize);
     descriptors.push_back({static_cast<uint32_t>(run_end - position),
-                           is_bit_set(request.buffer, index) ? 0 : kStateHoleAndZero});
+                           is_bit_set(request.buffer, index) ? marked_state : unmarked_state});
     if ((header.flags & kFlagRequestOne) != 0) break;
     position = run_end;
   }
   const ByteSpan bytes = std::as_bytes(std::span(descriptors));
   std::byte* payload =
-      append_chunk(output, header, kChunkBlockStatus, sizeof(Uint32) + bytes.size());
-  store_bytes(store_value(payload, Uint32(kAllocationContextId)), bytes);
+      append_chunk(output, header, kChunkBlockStatus, sizeof(Uint32) + bytes.size(),
+                   &context == &target.contexts.back() ? kChunkDone : 0);
+  store_bytes(store_value(payload, Uint32(context.id)), bytes);
 }
 
 }  // namespace
@@ -166,20 +170,21 @@ Result<void> check_command(const RequestHeader& header, const Export& target) {
     return make_error(EINVAL, "a flush has offset {} and length {}, but both must be 0",
                       header.offset.value(), length);
   }
-  if (command == kCommandBlockStatus && !target.has_allocation_context) {
+  if (command == kCommandBlockStatus && target.contexts.empty()) {
     return make_error(EINVAL, "block status requires the metadata context base:allocation");
   }
   return {};
 }
 
-uint32_t get_buffer_size(const RequestHeader& header) {
+uint32_t get_buffer_size(const RequestHeader& header, const Export& target) {
   if (header.command == kCommandRead || header.command == kCommandWrite) return header.length;
   if (header.command != kCommandBlockStatus) return 0;
   // The buffer holds the bitmap, but the longest reply must be accounted for too.
   const uint32_t block_count = count_touched_blocks(header.offset, header.length);
   const uint32_t descriptor_count =
       std::min(block_count, get_max_examined_extent_count(header) * (kBlocksPerExtent + 1) + 1);
-  return std::max<uint32_t>(block_count / 8 + 1, descriptor_count * sizeof(BlockDescriptor));
+  return std::max<uint32_t>(block_count / 8 + 1,
+                            descriptor_count * sizeof(BlockDescriptor) * target.contexts.size());
 }
 
 void translate_command(const RequestHeader& header, BlockRequest& request) {
@@ -206,9 +211,9 @@ void translate_command(const RequestHeader& header, BlockRequest& request) {
   }
 }
 
-void send_result(ReplyOutput& output, const RequestHeader& header, const Export& target,
-                 const BlockRequest& request) {
-  if (header.command == kCommandBlockStatus) return send_block_status(output, header, request);
+void send_result(ReplyOutput& output, const Export& target, const Request& request) {
+  const RequestHeader& header = request.header;
+  if (header.command == kCommandBlockStatus) return send_block_status(output, target, request);
   if (header.command != kCommandRead) {
     if (target.has_structured_replies && output.sent_prefix_size != 0) {
       append_chunk(output, header, kChunkNone, 0);

@@ -34,11 +34,11 @@ constexpr bool is_mutation(uint16_t command) {
 // The rest take a command that passed check_command, other than a disconnect.
 
 // Returns the size of the request's buffer.
-uint32_t get_buffer_size(const RequestHeader& header);
+uint32_t get_buffer_size(const RequestHeader& header, const Export& target);
 // Sets everything in `request` except its volume, its buffer and its handler.
 void translate_command(const RequestHeader& header, BlockRequest& request);
-void send_result(ReplyOutput& output, const RequestHeader& header, const Export& target,
-                 const BlockRequest& request);
+// Of a block status command, it sends only the chunk of Request::context_index.
+void send_result(ReplyOutput& output, const Export& target, const Request& request);
 
 // Takes any command.
 void send_failure(ReplyOutput& output, const RequestHeader& header, const Export& target,

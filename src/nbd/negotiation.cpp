@@ -14,7 +14,6 @@ namespace {
 
 constexpr uint32_t kMaxOptionLength = 64 * 1024;
 constexpr size_t kExportNamePadding = 124;
-constexpr std::string_view kAllocationContext = "base:allocation";
 
 // Removes a string with a 32-bit length prefix from the front of `input`.
 std::optional<std::string_view> consume_string(ByteSpan& input) {
@@ -30,7 +29,10 @@ bool is_supported(uint32_t option) {
          (option >= kOptionInfo && option <= kOptionSetMetaContext);
 }
 
-bool needs_map(uint32_t option) {
+bool needs_map(uint32_t option, ByteSpan data) {
+  if (option == kOptionListMetaContext || option == kOptionSetMetaContext) {
+    return is_snapshot_name(consume_string(data).value_or(""));
+  }
   return option == kOptionExportName || option == kOptionList || option == kOptionInfo ||
          option == kOptionGo;
 }
@@ -60,7 +62,7 @@ Negotiation::Step Negotiation::consume_input(ByteSpan& input, const VolumeView* 
     return discard_option(input);
   }
   if (data.size() < header->length) return Step::kNeedsInput;
-  if (needs_map(option_) && view == nullptr) return Step::kNeedsMap;
+  if (needs_map(option_, data.first(header->length)) && view == nullptr) return Step::kNeedsMap;
   input = data.subspan(header->length);
   return handle_option(data.first(header->length), view);
 }
@@ -82,7 +84,7 @@ Negotiation::Step Negotiation::discard_option(ByteSpan& input) {
   if (!is_supported(option_)) {
     return send_error(kReplyUnsupported, fmt::format("option {} is not supported", option_));
   }
-  if (option_ == kOptionSetMetaContext) context_export_name_.reset();
+  if (option_ == kOptionSetMetaContext) selection_ = {};
   return send_error(kReplyTooBig, fmt::format("option {} exceeds the maximum length of {} bytes",
                                               option_, kMaxOptionLength));
 }
@@ -108,12 +110,12 @@ Negotiation::Step Negotiation::handle_option(ByteSpan data, const VolumeView* vi
       export_.has_structured_replies = true;
       return send_ack();
     default:  // kOptionListMetaContext or kOptionSetMetaContext.
-      return handle_meta_context(data);
+      return handle_meta_context(data, view);
   }
 }
 
 Negotiation::Step Negotiation::handle_export_name(std::string_view name, const VolumeView& view) {
-  const Result<VolumeSnapshot> target = find_export(view, name);
+  const Result<VolumeSnapshot> target = find_selectable_export(view, name);
   if (!target) return refuse_export(target.error());
   select_export(name, *target, view);
   return Step::kSelected;
@@ -154,7 +156,7 @@ Negotiation::Step Negotiation::handle_info(ByteSpan data, const VolumeView& view
     return send_error(kReplyInvalid,
                       "the name length and the request count do not match the option length");
   }
-  const Result<VolumeSnapshot> target = find_export(view, *name);
+  const Result<VolumeSnapshot> target = find_selectable_export(view, *name);
   if (!target) return refuse_export(target.error());
   // NBD_OPT_GO must repeat the size and the flags of the NBD_OPT_INFO before it, or fail.
   const bool is_repeated = option_ == kOptionGo &&
@@ -184,9 +186,9 @@ Negotiation::Step Negotiation::handle_info(ByteSpan data, const VolumeView& view
   return option_ == kOptionGo ? Step::kSelected : send_ack();
 }
 
-Negotiation::Step Negotiation::handle_meta_context(ByteSpan data) {
+Negotiation::Step Negotiation::handle_meta_context(ByteSpan data, const VolumeView* view) {
   const bool is_listing = option_ == kOptionListMetaContext;
-  if (!is_listing) context_export_name_.reset();
+  if (!is_listing) selection_ = {};
   if (!is_listing && !export_.has_structured_replies) {
     return send_error(kReplyInvalid, "metadata contexts require NBD_OPT_STRUCTURED_REPLY");
   }
@@ -194,22 +196,41 @@ Negotiation::Step Negotiation::handle_meta_context(ByteSpan data) {
   const auto name = consume_string(data);
   const auto query_count = consume_value<Uint32>(data);
   bool is_valid = name && query_count;
-  bool is_selected = is_valid && is_listing && *query_count == 0;
-  for (uint32_t index = 0; is_valid && index < *query_count; ++index) {
+  std::vector<std::string_view> queries;
+  while (is_valid && queries.size() < *query_count) {
     const auto query = consume_string(data);
     is_valid = query.has_value();
-    is_selected = is_selected || query == kAllocationContext || (is_listing && query == "base:");
+    queries.push_back(query.value_or(""));
   }
   if (!is_valid || !data.empty()) {
     return send_error(kReplyInvalid, "the name and the queries do not match the option length");
   }
 
-  if (is_selected) {
-    send_reply(kReplyMetaContext, Uint32(is_listing ? 0 : kAllocationContextId),
-               as_byte_span(kAllocationContext));
-    if (!is_listing) context_export_name_ = *name;
+  // The option that selects the export reports why it is unavailable.
+  const VolumeSnapshot target =
+      view != nullptr ? find_export(*view, *name).value_or(VolumeSnapshot()) : VolumeSnapshot();
+  const std::vector<MetaContext> contexts =
+      (is_listing ? list_meta_contexts : select_meta_contexts)(
+          view != nullptr ? &view->get_map() : nullptr, target, queries);
+  for (const MetaContext& context : contexts) {
+    send_reply(kReplyMetaContext, Uint32(context.id), as_byte_span(context.name));
+  }
+  if (!is_listing) {
+    const bool has_bitmap = !contexts.empty() && contexts.back().base_cut_version != 0;
+    selection_ = {std::string(*name), has_bitmap ? target.get_snapshot_volume_id() : 0, contexts};
   }
   return send_ack();
+}
+
+Result<VolumeSnapshot> Negotiation::find_selectable_export(const VolumeView& view,
+                                                           std::string_view name) const {
+  Result<VolumeSnapshot> target = find_export(view, name);
+  if (!target || selection_.snapshot_volume_id == 0 || selection_.export_name != name ||
+      selection_.snapshot_volume_id == target->get_snapshot_volume_id()) {
+    return target;
+  }
+  return make_error(
+      EACCES, "name {:?} has passed to another snapshot since NBD_OPT_SET_META_CONTEXT", name);
 }
 
 void Negotiation::select_export(std::string_view name, const VolumeSnapshot& target,
@@ -221,7 +242,8 @@ void Negotiation::select_export(std::string_view name, const VolumeSnapshot& tar
                     .cut_version = target.get_cut_version()};
   export_.is_read_only =
       target.snapshot != nullptr || view.get_access(target.volume->id) == VolumeAccess::kReadOnly;
-  export_.has_allocation_context = context_export_name_ == name;
+  export_.contexts =
+      selection_.export_name == name ? selection_.contexts : std::vector<MetaContext>();
 }
 
 ExportDescription Negotiation::describe_export() const {

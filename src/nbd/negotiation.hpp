@@ -11,6 +11,7 @@
 #include "client/block_request.hpp"
 #include "io/reactor.hpp"
 #include "map/snapshot_names.hpp"
+#include "nbd/meta_context.hpp"
 #include "nbd/protocol.hpp"
 
 namespace symblock::nbd {
@@ -24,7 +25,7 @@ struct Export {
   VolumeHandle volume;
   bool is_read_only = false;
   bool has_structured_replies = false;
-  bool has_allocation_context = false;
+  std::vector<MetaContext> contexts;
 };
 
 class Negotiation {
@@ -51,13 +52,22 @@ class Negotiation {
   Step refuse_export(const Error& error);
 
  private:
+  // The result of the last NBD_OPT_SET_META_CONTEXT.
+  struct ContextSelection {
+    std::string export_name;
+    VolumeId snapshot_volume_id = 0;  // What the name denoted, if a dirty bitmap is selected.
+    std::vector<MetaContext> contexts;
+  };
+
   Step consume_client_flags(ByteSpan& input);
   Step discard_option(ByteSpan& input);
   Step handle_option(ByteSpan data, const VolumeView* view);
   Step handle_export_name(std::string_view name, const VolumeView& view);
   Step handle_list(const VolumeView& view);
   Step handle_info(ByteSpan data, const VolumeView& view, VolumeId described_volume_id);
-  Step handle_meta_context(ByteSpan data);
+  Step handle_meta_context(ByteSpan data, const VolumeView* view);
+  Result<VolumeSnapshot> find_selectable_export(const VolumeView& view,
+                                                std::string_view name) const;
   void select_export(std::string_view name, const VolumeSnapshot& target, const VolumeView& view);
   [[nodiscard]] ExportDescription describe_export() const;
 
@@ -75,8 +85,7 @@ class Negotiation {
   // The volume or the snapshot in export_, after a successful NBD_OPT_INFO. Otherwise 0.
   VolumeId described_volume_id_ = 0;
   bool has_listed_exports_ = false;
-  // The export for which the client selected base:allocation.
-  std::optional<std::string> context_export_name_;
+  ContextSelection selection_;
   Export export_;
 };
 

@@ -54,8 +54,9 @@ inline constexpr uint16_t kExportDontFragment = 1U << 7;
 inline constexpr uint16_t kExportMultiConnection = 1U << 8;
 inline constexpr uint16_t kExportFastZero = 1U << 11;
 
-// The server's ID for base:allocation, its only metadata context.
+// The server's ID for base:allocation. The selected dirty bitmaps get the following ones.
 inline constexpr uint32_t kAllocationContextId = 1;
+inline constexpr uint32_t kStateDirty = 1;  // In qemu:dirty-bitmap.
 
 struct Greeting {
   Uint64 magic;

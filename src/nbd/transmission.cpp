@@ -78,7 +78,7 @@ Transmission::Step Transmission::admit_request() {
   if (is_mutation(header_.command) && check_result_ && !volume_.prepare_write()) {
     return Step::kBlocked;
   }
-  const uint32_t size = check_result_ ? get_buffer_size(header_) : 0;
+  const uint32_t size = check_result_ ? get_buffer_size(header_, export_) : 0;
   account_.is_limited = !prober_->is_awaiting_disconnect_request();
   request_ = acquire_request(size);
   if (request_ == nullptr) {
@@ -111,16 +111,22 @@ Transmission::Step Transmission::consume_payload(ByteSpan& input) {
 Transmission::Step Transmission::start_request() {
   Request& request = *std::exchange(request_, nullptr);
   request.header = header_;
+  request.context_index = 0;
   request.start_time = reactor_.get_time();
   header_size_ = 0;
   started_requests_.push_back(request);
   prober_->handle_command();
   const Result<void> submission = check_result_.and_then([&] {
     translate_command(request.header, request);
-    return volume_.submit(request);
+    return submit_request(request);
   });
   if (!submission) finish_request(request, submission.error());
   return output_ ? Step::kContinue : Step::kAbort;
+}
+
+Result<void> Transmission::submit_request(Request& request) {
+  if (request.header.command != kCommandBlockStatus) return volume_.submit(request);
+  return volume_.submit(request, export_.contexts[request.context_index].base_cut_version);
 }
 
 void Transmission::handle_completion(BlockRequest& block_request, int error) {
@@ -150,10 +156,15 @@ void Transmission::finish_request(Request& request, Error error) {
 
 void Transmission::send_reply(Request& request) {
   if (request.result.code == 0) {
-    send_result(*output_, request.header, export_, request);
-  } else {
-    send_failure(*output_, request.header, export_, request.result);
+    send_result(*output_, export_, request);
+    if (request.header.command == kCommandBlockStatus &&
+        ++request.context_index < export_.contexts.size()) {
+      const Result<void> submission = submit_request(request);
+      if (submission) return measure_output();
+      request.result = submission.error();
+    }
   }
+  if (request.result.code != 0) send_failure(*output_, request.header, export_, request.result);
   measure_output();
   drop_request(request);
 }

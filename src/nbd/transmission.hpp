@@ -59,6 +59,7 @@ class Transmission final : private AttachedVolume::Handler {
   Request* acquire_request(uint32_t size);
   Step consume_payload(ByteSpan& input);
   Step start_request();
+  Result<void> submit_request(Request& request);
   void finish_request(Request& request, Error error);
   void send_reply(Request& request);
   void drop_request(Request& request);

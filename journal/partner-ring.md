@@ -117,3 +117,18 @@ Two other ways to fill datagrams did not help:
 - **At least 100 µs between a link's sends** cut the sends at 500,000 ops/s from 3.0 to 2.5, but raised p50 by 40 to 70 µs and gave the closed loop nothing: 527, 643 and 668 k ops/s.
   A busy shard's batches grow by themselves.
 - **Partners with the same shard index** were rejected on paper. A link joins two shards, so their indexes save no message.
+
+## Both partners in one domain
+
+The insertion left shards with both partners in one failure domain, whose failure unmirrors all their slices. A model of the insertion with random hashes
+counted them, twice for each admission order.
+
+| Domains x controllers x shards | 64 positions | All positions | 64, and one cyclic order of the first three domains | Both (chosen) |
+|---|---|---|---|---|
+| 3 x 3 x 2 | 0 to 2 | 0 to 2 | 0 | 0 |
+| 3 x 8 x 4 | 6 to 10 | 4 to 8 | 0 to 4 | 0 |
+| 3 x 32 x 4 | 38 to 50 | 10 to 18 | 36 to 82 | 0 |
+| 4 x 32 x 4 | 0 to 7 | 0 | 0 to 13 | 0 |
+
+With three domains, only ABCABC and its mirror image have no conflict, and the greedy insertion mixed the two. The search of all positions is quadratic, so it runs only
+once two controllers share a domain.

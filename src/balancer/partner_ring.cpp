@@ -1,21 +1,26 @@
 #include "balancer/partner_ring.hpp"
 
 #include <algorithm>
+#include <climits>
 #include <cstdint>
 #include <map>
 #include <ranges>
 #include <string_view>
+#include <tuple>
 
 #include "base/hash.hpp"
 
 namespace symblock {
 namespace {
 
-// The costs of two shards of one failure domain at distances 1 and 2. A link between two
-// controllers costs 1 for each link that they already have.
+// The costs of two shards of one failure domain at distances 1 and 2.
 constexpr int kNeighborConflictCost = 1 << 16;
 constexpr int kSecondNeighborConflictCost = 1 << 8;
-// The positions that are evaluated for each shard, which keeps the build time linear.
+// With three domains, a ring without conflicts repeats them in one cyclic order. This is the cost
+// of an insertion in the opposite order.
+constexpr int kReversalCost = 1;
+constexpr size_t kOrderedDomainCount = 3;
+// The positions whose links between controllers are compared for each shard.
 constexpr size_t kMaxProbeCount = 64;
 
 struct RingEntry {
@@ -31,22 +36,17 @@ class RingBuilder {
       : link_counts_(controller_count, std::vector<int>(controller_count)) {}
 
   // Inserts `entry` at the cheapest position, and among equal ones at the first after its hash.
-  void insert_entry(RingEntry entry) {
+  void insert_entry(RingEntry entry, bool has_shared_domain) {
     if (entries_.empty()) {
       ++get_link_count(entry, entry);
       return entries_.push_back(entry);
     }
     const auto first_index = static_cast<size_t>(
         std::ranges::upper_bound(entries_, entry.hash, {}, &RingEntry::hash) - entries_.begin());
-    size_t index =
-        std::ranges::min(
-            std::views::iota(first_index, first_index + std::min(entries_.size(), kMaxProbeCount)) |
-            std::views::transform([&](size_t candidate) {
-              return std::pair(compute_insertion_cost(entry, candidate), candidate);
-            }))
-            .second;
+    size_t index = choose_index(entry, first_index, has_shared_domain);
     const RingEntry& left = get_entry(index, -1);
     const RingEntry& right = get_entry(index, 0);
+    if (domain_order_ == 0) domain_order_ = get_domain_order(entry, index);
     --get_link_count(left, right);
     ++get_link_count(left, entry);
     ++get_link_count(entry, right);
@@ -63,7 +63,46 @@ class RingBuilder {
  private:
   // `offset` is at least -2.
   [[nodiscard]] const RingEntry& get_entry(size_t index, int offset) const {
-    return entries_[(index + 2 * entries_.size() + offset) % entries_.size()];
+    index += 2 * entries_.size() + offset;
+    while (index >= entries_.size()) index -= entries_.size();
+    return entries_[index];
+  }
+
+  // Beyond kMaxProbeCount, a position must be better for the failure domains. That search is
+  // quadratic, and is needed only once two controllers share a domain.
+  size_t choose_index(const RingEntry& entry, size_t first_index, bool has_shared_domain) {
+    const auto compute_domain_cost = [&](size_t index) {
+      const bool is_reversed = get_domain_order(entry, index) * domain_order_ < 0;
+      return compute_conflict_cost(entry, index) + (is_reversed ? kReversalCost : 0);
+    };
+    const size_t end_index = first_index + entries_.size();
+    const size_t probe_end_index = std::min(end_index, first_index + kMaxProbeCount);
+    std::tuple best(INT_MAX, 0, first_index);
+    for (size_t index = first_index; index < probe_end_index; ++index) {
+      best = std::min(best, {compute_domain_cost(index), compute_link_cost(entry, index), index});
+    }
+    auto [best_cost, link_cost, best_index] = best;
+    if (!has_shared_domain) return best_index;
+    for (size_t index = probe_end_index; index < end_index; ++index) {
+      if (const int cost = compute_domain_cost(index); cost < best_cost) {
+        best_cost = cost;
+        best_index = index;
+      }
+    }
+    return best_index;
+  }
+
+  // Returns 1 or -1 if `entry` and its neighbors before `index` are in the first three domains, in
+  // ascending or descending cyclic order, and otherwise 0.
+  [[nodiscard]] int get_domain_order(const RingEntry& entry, size_t index) const {
+    const size_t left = get_entry(index, -1).domain_index;
+    const size_t right = get_entry(index, 0).domain_index;
+    const size_t middle = entry.domain_index;
+    if (std::max({left, middle, right}) >= kOrderedDomainCount || left == middle ||
+        middle == right || left == right) {
+      return 0;
+    }
+    return middle == (left + 1) % kOrderedDomainCount ? 1 : -1;
   }
 
   int& get_link_count(const RingEntry& first, const RingEntry& second) {
@@ -71,8 +110,9 @@ class RingBuilder {
     return link_counts_[low][high];
   }
 
-  // Returns the change of the ring's cost if `entry` is inserted before the entry at `index`.
-  int compute_insertion_cost(const RingEntry& entry, size_t index) {
+  // Returns the change of the ring's conflict costs if `entry` is inserted before the entry at
+  // `index`.
+  [[nodiscard]] int compute_conflict_cost(const RingEntry& entry, size_t index) const {
     const auto count_conflicts = [](const RingEntry& first, const auto&... others) {
       return ((first.domain_index == others.domain_index ? 1 : 0) + ...);
     };
@@ -85,10 +125,18 @@ class RingBuilder {
         count_conflicts(entry, far_left, far_right) + count_conflicts(left, right) -
         count_conflicts(far_left, right) - count_conflicts(left, far_right);
     return kNeighborConflictCost * neighbor_count +
-           kSecondNeighborConflictCost * second_neighbor_count + get_link_count(left, entry) +
-           get_link_count(entry, right) - (get_link_count(left, right) - 1);
+           kSecondNeighborConflictCost * second_neighbor_count;
   }
 
+  // A link between two controllers costs 1 for each link that they already have.
+  int compute_link_cost(const RingEntry& entry, size_t index) {
+    const RingEntry& left = get_entry(index, -1);
+    const RingEntry& right = get_entry(index, 0);
+    return get_link_count(left, entry) + get_link_count(entry, right) -
+           (get_link_count(left, right) - 1);
+  }
+
+  int domain_order_ = 0;  // The first result of get_domain_order that was not 0.
   std::vector<RingEntry> entries_;
   std::vector<std::vector<int>> link_counts_;  // By the lower and the higher controller index.
 };
@@ -118,7 +166,8 @@ std::vector<ShardId> build_partner_ring(const ClusterMap& map) {
       builder.insert_entry({.shard = {node.id, index},
                             .controller_index = controller_index,
                             .domain_index = domain_index,
-                            .hash = IntegerHash()(uint64_t{node.id} << 32 | index)});
+                            .hash = IntegerHash()(uint64_t{node.id} << 32 | index)},
+                           /*has_shared_domain=*/domain_indexes.size() <= controller_index);
     }
     ++controller_index;
   }

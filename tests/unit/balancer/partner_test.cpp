@@ -66,7 +66,10 @@ TEST(PartnerTest, EveryShardHasItsPartnersInSeveralDomainsWherePossible) {
                                                                           {2, 8, 2},
                                                                           {3, 1, 1},
                                                                           {3, 1, 4},
+                                                                          {3, 1, 16},
                                                                           {3, 3, 2},
+                                                                          {3, 8, 4},
+                                                                          {3, 32, 4},
                                                                           {4, 1, 2},
                                                                           {4, 8, 1},
                                                                           {8, 1, 1},
@@ -91,11 +94,9 @@ TEST(PartnerTest, EveryShardHasItsPartnersInSeveralDomainsWherePossible) {
       for (const ShardId peer : peers) domains.insert(map.find_node(peer.node)->failure_domain);
       conflict_count += domains.size() == 1 ? 1 : 0;
     }
-    // The ring is built by insertion, which does not always find an order without a conflict.
-    EXPECT_LE(extra_partner_count, controllers_per_domain == 1 ? 0 : list_peers(map).size() / 4);
+    EXPECT_EQ(extra_partner_count, 0);
     if (domain_count > 2) {
-      EXPECT_LE(conflict_count,
-                shard_count == 1 || controllers_per_domain == 1 ? 0 : list_peers(map).size() / 8);
+      EXPECT_EQ(conflict_count, 0);
     }
   }
 }

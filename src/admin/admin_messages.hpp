@@ -12,8 +12,10 @@
 #include "balancer/load_messages.hpp"
 #include "base/types.hpp"
 #include "map/attachments.hpp"
+#include "map/audit_entry.hpp"
 #include "map/cluster_map.hpp"
 #include "map/host_transitions.hpp"
+#include "security/credential.hpp"
 #include "shard/revoked_write.hpp"
 #include "shard/shard_counters.hpp"
 
@@ -143,6 +145,13 @@ enum class AdminOperation : uint8_t {
   kSetPoolReplicas = 128,  // count. Returns at once; replicas are copied in the background.
   kUndeleteVolume = 129,   // ids (one deleted volume), new_name. `name` is for the audit log.
   kPurgeVolumes = 130,     // ids of deleted volumes. All or none. names are for the audit log.
+
+  // name, admin_role. AdminReply::first_id is the ID, and the reply has masked_key.
+  kCreateAdministrator = 160,
+  kDeleteAdministrator = 161,  // name. Returns once none of its writes can take effect.
+  // ids (a first and an end ID). The reply has the entries of each map version whose first entry is
+  // in that range.
+  kReadAuditLog = 162,
 };
 
 // The fields of Schedule that a request sets.
@@ -179,7 +188,9 @@ struct AdminRequest {
   NvmeIdentity nvme;
   ScheduleOptions schedule;
   MapVersion rollback_version = 0;
-  bool purges = false;  // A deletion of volumes cannot be undone.
+  bool purges = false;            // A deletion of volumes cannot be undone.
+  AdministratorId sender_id = 0;  // The controller sets it. 0 for a host and for the cluster key.
+  AdminRole admin_role = AdminRole::kViewer;
 };
 
 // The body of kAdminRequest. Retries repeat it unchanged, and the map's receipts ensure that it
@@ -237,6 +248,8 @@ struct AdminReply {
   OpenVolumePage open_volumes;
   // For the periodic requests: whether the controller reads etcd, and so would see its eviction.
   std::optional<bool> is_map_confirmed;
+  std::optional<Secret> masked_key;  // See mask_administrator_key.
+  std::vector<AuditEntry> audit_entries;
 };
 
 }  // namespace symblock

@@ -29,7 +29,7 @@ AdminOperationTraits get_operation_traits(AdminOperation operation) {
     case kDrainNode:           return {"drain", kAdministrator, kNoHost, kUnfenced, kUnchecked};
     case kResumeNode:          return {"resume", kAdministrator, kNoHost, kUnfenced, kFetchedMap};
     case kRemoveNode:          return {"remove", kAdministrator, kNoHost, kUnfenced, kFetchedMap};
-    case kScrubPool:           return {"", kAdministrator, kNoHost, kUnfenced, kUnchecked};
+    case kScrubPool:           return {"pool scrub", kAdministrator, kNoHost, kUnfenced, kUnchecked};
     case kSetVolumePolicy:     return {"volume set", kOperator, kNoHost, kAwaited, kFetchedMap};
     case kReportOpenVolumes:   return {"", kOperator, kAnyHost, kUnfenced, kUnchecked};
     case kGetVolumeUsage:      return {"", kViewer, kNoHost, kUnfenced, kUnchecked};
@@ -64,10 +64,22 @@ AdminOperationTraits get_operation_traits(AdminOperation operation) {
     case kCreateSchedule:      return {"schedule create", kOperator, kNoHost, kUnfenced, kVolumeIds};
     case kSetSchedule:         return {"schedule set", kOperator, kNoHost, kUnfenced, kFetchedMap};
     case kDeleteSchedule:      return {"schedule delete", kOperator, kNoHost, kUnfenced, kFetchedMap};
+    case kCreateAdministrator: return {"admin create", kAdministrator, kNoHost, kUnfenced, kUnchecked};
+    case kDeleteAdministrator: return {"admin delete", kAdministrator, kNoHost, kAwaited, kFetchedMap};
+    case kReadAuditLog:        return {"", kViewer, kNoHost, kUnfenced, kUnchecked};
   }
   // clang-format on
   // NOLINTEND(bugprone-branch-clone)
   return {"", kAdministrator, kNoHost, kUnfenced, kUnchecked};
+}
+
+AdminRole get_required_role(const AdminRequest& request) {
+  // AdminClient tests each connection with an empty renewal.
+  if (request.operation == AdminOperation::kRenewSessions && request.ids.empty()) {
+    return AdminRole::kViewer;
+  }
+  if (request.purges) return AdminRole::kAdministrator;
+  return get_operation_traits(request.operation).role;
 }
 
 tl::unexpected<Error> make_administrator_error(std::string_view host_name) {

@@ -35,6 +35,9 @@ struct AdminOperationTraits {
 // An unknown operation needs the highest role.
 [[nodiscard]] AdminOperationTraits get_operation_traits(AdminOperation operation);
 
+// The operation's role, unless the arguments of `request` need another.
+[[nodiscard]] AdminRole get_required_role(const AdminRequest& request);
+
 // The refusal of an AdminSender::kNoHost operation.
 [[nodiscard]] tl::unexpected<Error> make_administrator_error(std::string_view host_name);
 

@@ -67,7 +67,7 @@ bool has_deployment_files(const std::filesystem::path& directory) {
 }
 
 Json write_bundles(const ClusterConfig& config, const std::filesystem::path& directory) {
-  const ClientConfig client = make_client_config(config);
+  const ClientConfig client = make_client_file(config, directory);
   require_success(save_client_config(client, get_client_file_path(directory)));
   require_success(create_private_directory(directory / kBundlesDirectoryName));
   Json rows = Json::array();

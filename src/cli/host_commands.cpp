@@ -1,10 +1,8 @@
-#include <unistd.h>
-
 #include <algorithm>
 #include <filesystem>
 
-#include "base/files.hpp"
 #include "cli/attachment_commands.hpp"
+#include "cli/client_file_output.hpp"
 #include "cli/command.hpp"
 #include "cli/output.hpp"
 #include "management/command_error.hpp"
@@ -97,6 +95,12 @@ void print_nvme_secrets(ClusterConnection& connection, const std::string& name, 
                        host.nvme.nqn.empty() ? "has no --nqn" : "is bound to its --nvme-address");
   }
   const Credential& credential = connection.get_config().credential;
+  if (credential.administrator_id != host.key_issuer_id) {
+    throw CommandError(EPERM,
+                       "another administrator has issued the key of host {:?}; pass the host's own "
+                       "client file as --config, or run 'symblock host rekey'",
+                       name);
+  }
   const nvme::ChapSecrets secrets =
       nvme::derive_chap_secrets(credential.role == CredentialRole::kHost
                                     ? credential
@@ -126,37 +130,14 @@ void add_host_detach_flag(CLI::App& command, AdminRequest& request) {
                    "The host's old NBD clients are stopped: erase the marks that refuse new ones");
 }
 
-// No key is issued that cannot be stored.
-void require_new_file(const fs::path& path) {
-  if (fs::exists(fs::symlink_status(path))) {
-    throw CommandError(EEXIST, "{} already exists; remove it or pass another --output",
-                       path.string());
-  }
-  if (::access(fs::absolute(path).parent_path().c_str(), W_OK) != 0) {
-    throw_error(make_file_error("create", path));
-  }
-}
-
 void write_client_file(ClusterConnection& connection, const AdminRequest& request,
                        const fs::path& path, bool is_json) {
-  const bool uses_stdout = path == "-";
-  if (!uses_stdout) require_new_file(path);
+  require_new_client_file(path);
   const auto [config, marks] = issue_host_key(connection, request);
   Json result = {{"name", request.host_name}};
-  if (uses_stdout) {
-    result["client_file_text"] = format_client_config(config);
-    if (!is_json) fmt::print("{}", format_client_config(config));
-  } else {
-    if (const Result<void> saved = save_client_config(config, path); !saved) {
-      throw CommandError("{}; 'symblock host rekey {}' issues another key", saved.error().message,
-                         request.host_name);
-    }
-    result["client_file"] = fs::absolute(path);
-    if (!is_json) {
-      fmt::print("Wrote {}. Copy it to host '{}' and keep it private.\n", path.string(),
-                 request.host_name);
-    }
-  }
+  result.update(output_client_file(
+      config, path, is_json, fmt::format("Copy it to host '{}'", request.host_name),
+      fmt::format("'symblock host rekey {}' issues another key", request.host_name)));
   result["marks"] = describe_marks(marks);
   if (is_json) print_json(result);
   print_marks(marks);

@@ -29,6 +29,7 @@ void add_commands(CLI::App& root, CommandOptions& client, char** arguments) {
   add_volume_commands(root, client);
   add_snapshot_commands(root, client);
   add_host_commands(root, client);
+  add_administrator_commands(root, client);
   add_session_commands(root, client);
   add_controller_commands(root, client);
   add_pool_commands(root, client);

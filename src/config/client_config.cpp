@@ -16,21 +16,26 @@
 namespace symblock {
 namespace {
 
-constexpr const char* kAdministratorRole = "administrator";
 constexpr const char* kHostRole = "host";
 
-void read_role(TableReader& reader, Credential& credential) {
-  std::string role = kAdministratorRole;
+void read_role(TableReader& reader, ClientConfig& config) {
+  Credential& credential = config.credential;
+  std::string role(get_admin_role_name(config.admin_role));
   reader.require_keys({"role"});
   reader.read_string("role", role);
   if (role == kHostRole) {
     credential.role = CredentialRole::kHost;
     reader.require_keys({"host_name", "key_version"});
     reader.read_integer("key_version", credential.key_version);
-  } else if (role == kAdministratorRole) {
+  } else if (const auto admin_role = parse_admin_role(role)) {
     credential.role = CredentialRole::kAdministrator;
+    config.admin_role = *admin_role;
   } else {
-    reader.reject_value("role", fmt::format("expected {} or {}", kAdministratorRole, kHostRole));
+    reader.reject_value("role", "expected viewer, operator, administrator or host");
+  }
+  reader.read_integer("administrator_id", credential.administrator_id);
+  if (credential.administrator_id == 0 || credential.administrator_id > kMaxAdministratorId) {
+    reader.reject_value("administrator_id", fmt::format("expected 1 to {}", kMaxAdministratorId));
   }
 }
 
@@ -56,7 +61,7 @@ Result<ClientConfig> load_client_config(const std::filesystem::path& path) {
     reader.read_identifier("cluster_id", config.cluster_id);
     reader.read_string("host_name", config.host_name);
     reader.read_endpoints("controllers", config.controller_endpoints);
-    read_role(reader, config.credential);
+    read_role(reader, config);
     if (config.credential.role == CredentialRole::kHost) {
       const auto result = check_name(config.host_name, "host");
       if (!result) reader.reject_value("host_name", result.error().message);
@@ -77,9 +82,12 @@ std::string format_client_config(const ClientConfig& config) {
   const bool is_host = credential.role == CredentialRole::kHost;
   toml::table table{{"cluster_id", format_identifier(config.cluster_id)},
                     {"controllers", controllers},
-                    {"role", is_host ? kHostRole : kAdministratorRole},
+                    {"role", is_host ? kHostRole : get_admin_role_name(config.admin_role)},
                     {"key", format_key(credential.key)}};
   if (is_host) table.insert("key_version", int64_t{credential.key_version});
+  if (credential.administrator_id != kFirstAdministratorId) {
+    table.insert("administrator_id", int64_t{credential.administrator_id});
+  }
   if (!config.host_name.empty()) table.insert("host_name", config.host_name);
   return format_toml_file(std::move(table));
 }

@@ -19,7 +19,8 @@ struct ClientConfig {
   std::string host_name;
   // Control endpoints of controllers. Any one of them is enough to fetch the map.
   std::vector<Endpoint> controller_endpoints;
-  Credential credential;  // A file holds an administrator's or a host's.
+  Credential credential;                             // A file holds an administrator's or a host's.
+  AdminRole admin_role = AdminRole::kAdministrator;  // Informs the file's reader. The map decides.
 
   friend bool operator==(const ClientConfig&, const ClientConfig&) = default;
 };

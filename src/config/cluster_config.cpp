@@ -333,10 +333,22 @@ std::filesystem::path get_default_cache_path(uint64_t cluster_id,
 }
 
 ClientConfig make_client_config(const ClusterConfig& config) {
-  ClientConfig client{.cluster_id = config.cluster_id,
-                      .credential = derive_administrator_credential(config.credential)};
+  ClientConfig client{.cluster_id = config.cluster_id, .credential = config.credential};
   for (const ControllerConfig& controller : config.controllers) {
     client.controller_endpoints.push_back(controller.control_endpoint);
+  }
+  return client;
+}
+
+ClientConfig make_client_file(const ClusterConfig& config, const std::filesystem::path& directory) {
+  ClientConfig client = make_client_config(config);
+  client.credential = derive_administrator_credential(config.credential);
+  const auto existing = load_client_config(get_client_file_path(directory));
+  if (existing &&
+      existing->credential == derive_administrator_credential(
+                                  config.credential, existing->credential.administrator_id)) {
+    client.credential = existing->credential;
+    client.admin_role = existing->admin_role;
   }
   return client;
 }

@@ -145,8 +145,11 @@ std::filesystem::path get_cluster_file_path(const std::filesystem::path& directo
 std::filesystem::path get_client_file_path(const std::filesystem::path& directory);
 std::filesystem::path get_default_cache_path(uint64_t cluster_id, std::string_view controller_name);
 
-// Returns the administrator's client file.
+// Returns a client with the cluster key, which no deletion of an administrator affects.
 ClientConfig make_client_config(const ClusterConfig& config);
+// Returns the client file of the cluster's `directory`, with the current controllers. It keeps the
+// administrator of an existing file whose key is from this cluster key, and otherwise is the first.
+ClientConfig make_client_file(const ClusterConfig& config, const std::filesystem::path& directory);
 
 // Returns the entry of ClusterConfig::controllers, pools, agents or etcd_members, or null.
 template <typename Entry>

@@ -9,6 +9,7 @@
 #include "control/admin_transition.hpp"
 #include "control/node_selection.hpp"
 #include "control/snapshot_outcome.hpp"
+#include "map/administrators.hpp"
 #include "map/data_loss.hpp"
 
 namespace symblock {
@@ -76,6 +77,12 @@ void AdminService::handle_request(Channel& channel, AdminEnvelope envelope) {
     send_reply(channel_id, {.token = envelope.token, .error = admitted.error()});
     return;
   }
+  envelope.request.sender_id = channel.get_peer().get_administrator_id();
+  if (const auto allowed = check_admin_role(*context_.get_map(), envelope.request.sender_id,
+                                            get_required_role(envelope.request));
+      !allowed) {
+    return refuse_request(channel, std::move(envelope), allowed.error());
+  }
   const bool is_map_confirmed = context_.proposer.get_database_error().empty();
   switch (envelope.request.operation) {
     case AdminOperation::kGetMetrics:
@@ -87,8 +94,13 @@ void AdminService::handle_request(Channel& channel, AdminEnvelope envelope) {
     case AdminOperation::kListOpenVolumes:
       reply_with_open_volumes(channel_id, envelope);
       break;
+    case AdminOperation::kReadAuditLog:
+      reply_with_audit_entries(channel_id, envelope);
+      break;
     case AdminOperation::kScrubPool:
-      start_scrub(channel_id, envelope);
+      if (start_scrub(channel_id, envelope)) {
+        enqueue_change(0, channel.get_peer(), std::move(envelope));
+      }
       break;
     case AdminOperation::kRenewSessions:
       maintainer_.renew_sessions(std::move(envelope.request.ids));
@@ -103,15 +115,62 @@ void AdminService::handle_request(Channel& channel, AdminEnvelope envelope) {
       requests_.push_back({channel_id, std::move(envelope), context_.proposer.request_read()});
       break;
     default:
-      audit_log_.record_request(*context_.get_map(), channel.get_peer().name, envelope);
-      requests_.push_back({channel_id, std::move(envelope)});
-      if (requests_.back().envelope.request.operation == AdminOperation::kCreateSnapshots &&
-          is_rule_enabled("control.refuse_snapshot_in_full_pool")) {
-        return check_pool_space(requests_.back());
-      }
-      needs_proposal_ = true;
-      propose_requests();
+      enqueue_change(channel_id, channel.get_peer(), std::move(envelope));
   }
+}
+
+// With a `channel_id` of 0, the request gets no reply.
+void AdminService::enqueue_change(ChannelId channel_id, const Identity& sender,
+                                  AdminEnvelope envelope) {
+  audit_log_.record_request(*context_.get_map(), sender, envelope);
+  requests_.push_back({channel_id, std::move(envelope)});
+  if (requests_.back().envelope.request.operation == AdminOperation::kCreateSnapshots &&
+      is_rule_enabled("control.refuse_snapshot_in_full_pool")) {
+    return check_pool_space(requests_.back());
+  }
+  needs_proposal_ = true;
+  propose_requests();
+}
+
+// execute_admin_request repeats the check of the role, and its refusal gets an audit entry. That
+// costs a map version, so refusals beyond a rate are only counted. A request that has a receipt is
+// not enqueued, because its sender may have copied the token from the map.
+void AdminService::refuse_request(Channel& channel, AdminEnvelope envelope, const Error& error) {
+  const ClusterMap& map = *context_.get_map();
+  if (map.find_receipt(envelope.token) == nullptr && !is_receipt_expired(map, envelope) &&
+      audit_log_.admit_refusal(envelope.request.sender_id, context_.reactor.get_time())) {
+    return enqueue_change(channel.get_id(), channel.get_peer(), std::move(envelope));
+  }
+  send_reply(channel.get_id(), {.token = envelope.token, .error = error});
+}
+
+void AdminService::reply_with_audit_entries(ChannelId channel_id, const AdminEnvelope& envelope) {
+  const auto send_entries = [this, channel_id,
+                             token = envelope.token](Result<std::vector<AuditEntry>> entries) {
+    if (!entries) return send_reply(channel_id, {.token = token, .error = entries.error()});
+    send_reply(channel_id, {.token = token, .audit_entries = *std::move(entries)});
+  };
+  const std::vector<uint64_t>& ids = envelope.request.ids;
+  if (ids.size() != 2 || ids[0] >= ids[1] || ids[1] - ids[0] > kMaxAuditReadCount) {
+    return send_entries(make_error(EINVAL, "a read of the audit log needs a range of 1 to {} IDs",
+                                   kMaxAuditReadCount));
+  }
+  context_.proposer.get_database().read_audit_entries(ids[0], ids[1], send_entries);
+}
+
+// Tokens of receipts are public, so only the creator gets the key, whoever repeats its request.
+AdminReply AdminService::make_key_reply(const AdminRequest& request, uint64_t id) const {
+  const Administrator* created = find_administrator(*context_.get_map(), request.name);
+  if (created == nullptr || created->id != id || created->creator_id != request.sender_id) {
+    return {.error =
+                make_error(ECANCELED, "administrator {:?} has been deleted meanwhile", request.name)
+                    .value()};
+  }
+  const Credential& node = context_.options.credential;
+  const Credential creator =
+      request.sender_id == 0 ? node : derive_administrator_credential(node, request.sender_id);
+  const Secret key = derive_administrator_credential(node, created->id).key;
+  return {.first_id = id, .masked_key = mask_administrator_key(key, created->id, creator.key)};
 }
 
 // In a full pool, a new snapshot would make its volumes' overwrites fail at once.
@@ -214,7 +273,7 @@ void AdminService::reply_with_open_volumes(ChannelId channel_id, const AdminEnve
                              kMaxQueryWait);
 }
 
-void AdminService::start_scrub(ChannelId channel_id, const AdminEnvelope& envelope) {
+bool AdminService::start_scrub(ChannelId channel_id, const AdminEnvelope& envelope) {
   const std::string& name = envelope.request.name;
   const ClusterMap& map = *context_.get_map();
   std::vector<NodeId> nodes = list_up_node_ids(map, NodeRole::kPool);
@@ -223,13 +282,14 @@ void AdminService::start_scrub(ChannelId channel_id, const AdminEnvelope& envelo
   if (nodes.empty() && !name.empty()) {
     const auto error = make_error(ENOENT, "{:?} is not a pool node that is up", name);
     send_reply(channel_id, {.token = envelope.token, .error = error.value()});
-    return;
+    return false;
   }
   // The metrics come first, so that the caller sees the counters as they were before the scrub.
   reply_with_metrics(channel_id, envelope.token, nodes);
   for (const NodeId node : nodes) {
     context_.get_channel(node).append_frame(MessageType::kScrubRequest, 0);
   }
+  return true;
 }
 
 // One transition executes all requests, so none is queued for a client that has disconnected.
@@ -251,6 +311,7 @@ void AdminService::propose_requests() {
       if (request.read_sequence != 0 || !request.precondition ||
           !execute_admin_request(editor, request.envelope, *request.precondition))
         continue;
+      audit_log_.add_entry(editor, request.envelope, context_.reactor.get_wall_time());
       if (is_pin) pinned_volume_ids.insert(change.ids);
       request.is_proposed = true;
       has_executed = true;
@@ -300,6 +361,9 @@ std::optional<AdminReply> AdminService::find_outcome(PendingRequest& request) {
         std::min(awaited_fenced_version_.value_or(map.version), receipt->version);
     return std::nullopt;
   }
+  if (operation == AdminOperation::kCreateAdministrator && receipt->error.code == 0) {
+    return make_key_reply(request.envelope.request, receipt->first_id);
+  }
   if (operation == AdminOperation::kSetVolumePolicy && receipt->error.code == 0) {
     return find_policy_outcome(map, request.envelope.request);
   }
@@ -309,7 +373,7 @@ std::optional<AdminReply> AdminService::find_outcome(PendingRequest& request) {
     if (std::exchange(request.checked_version, map.version) == map.version) return std::nullopt;
     return find_snapshot_outcome(map, request.envelope.request, *receipt);
   }
-  if (operation == AdminOperation::kStopCluster) {
+  if (operation == AdminOperation::kStopCluster && receipt->error.code == 0) {
     if (!map.settings.is_stopping) {
       return AdminReply{.error = {ECANCELED, "the cluster was resumed before it had stopped"}};
     }

@@ -39,11 +39,16 @@ class AdminService {
   };
 
   Result<void> admit_request(const Identity& peer, AdminRequest& request);
+  void refuse_request(Channel& channel, AdminEnvelope envelope, const Error& error);
+  void enqueue_change(ChannelId channel_id, const Identity& sender, AdminEnvelope envelope);
+  void reply_with_audit_entries(ChannelId channel_id, const AdminEnvelope& envelope);
+  AdminReply make_key_reply(const AdminRequest& request, uint64_t id) const;
   void send_reply(ChannelId channel_id, const AdminReply& reply);
   void reply_with_metrics(ChannelId channel_id, uint64_t token, const std::vector<NodeId>& nodes);
   void reply_with_volume_usage(ChannelId channel_id, uint64_t token);
   void reply_with_open_volumes(ChannelId channel_id, const AdminEnvelope& envelope);
-  void start_scrub(ChannelId channel_id, const AdminEnvelope& envelope);
+  // Returns false if it has refused the request.
+  bool start_scrub(ChannelId channel_id, const AdminEnvelope& envelope);
   void check_pool_space(PendingRequest& request);
   void propose_requests();
   std::optional<AdminReply> find_outcome(PendingRequest& request);

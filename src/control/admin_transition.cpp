@@ -5,6 +5,7 @@
 #include <set>
 
 #include "admin/admin_operations.hpp"
+#include "map/administrators.hpp"
 #include "map/catalog_transitions.hpp"
 #include "map/cut_transitions.hpp"
 #include "map/drain_transitions.hpp"
@@ -119,6 +120,12 @@ Result<void> check_request_current(const ClusterMap& map, const AdminEnvelope& e
                                   fmt::format("host {:?} got its key", host->name));
       }
       return {};
+    case AdminOperation::kDeleteAdministrator:
+      if (const Administrator* administrator = find_administrator(map, request.name)) {
+        return check_change_known(envelope, administrator->creation_version,
+                                  fmt::format("administrator {:?} was created", request.name));
+      }
+      return {};
     case AdminOperation::kRemoveNode:
       if (const Node* node = map.find_node(request.name)) {
         return check_change_known(envelope, node->start_version,
@@ -188,13 +195,19 @@ Result<void> execute_snapshot_operation(MapEditor& editor, const AdminRequest& r
 // Passes any other operation on.
 Result<void> execute_host_operation(MapEditor& editor, const AdminRequest& request,
                                     uint64_t& first_id) {
+  const AdministratorId issuer_id = std::max(request.sender_id, kFirstAdministratorId);
   switch (request.operation) {
+    case AdminOperation::kCreateAdministrator:
+      return create_administrator(editor, request.name, request.admin_role, request.sender_id)
+          .map([&](AdministratorId id) { first_id = id; });
+    case AdminOperation::kDeleteAdministrator:
+      return delete_administrator(editor, request.name);
     case AdminOperation::kCreateHost:
       first_id = editor.get_map().version;
-      return create_host(editor, request.host_name, request.nvme);
+      return create_host(editor, request.host_name, request.nvme, issuer_id);
     case AdminOperation::kRekeyHost:
       first_id = editor.get_map().version;
-      return rekey_host(editor, request.host_name, request.nvme);
+      return rekey_host(editor, request.host_name, request.nvme, issuer_id);
     case AdminOperation::kDeleteHost:
       return delete_host(editor, request.host_name, request.detaches_clients);
     case AdminOperation::kFenceHost:
@@ -235,10 +248,12 @@ Result<void> execute_operation(MapEditor& editor, const AdminEnvelope& envelope,
                            request.host_name)
           .map([&](SessionId id) {
             first_id = id;
-            if (request.library_id == 0) return;
-            Session session = *editor.get_map().find_session(id);
-            session.library_id = request.library_id;
-            editor.put_session(session);
+            for (uint32_t index = 0; index < request.count; ++index) {
+              Session session = *editor.get_map().find_session(id + index);
+              if (index == 0) session.library_id = request.library_id;
+              session.administrator_id = request.sender_id;
+              editor.put_session(session);
+            }
           });
     case AdminOperation::kCloseSessions: {
       const std::set<SessionId> ids(request.ids.begin(), request.ids.end());
@@ -282,6 +297,8 @@ Result<void> execute_operation(MapEditor& editor, const AdminEnvelope& envelope,
       return set_node_draining(editor, request.name, false);
     case AdminOperation::kRemoveNode:
       return remove_node(editor, request.name, request.accept_data_loss);
+    case AdminOperation::kScrubPool:  // AdminService starts it. This gives it an audit entry.
+      return {};
     case AdminOperation::kPauseBalancer:
     case AdminOperation::kResumeBalancer:
       editor.edit_settings().is_balancer_paused =
@@ -324,9 +341,10 @@ bool execute_admin_request(MapEditor& editor, const AdminEnvelope& envelope,
     return false;
   Receipt receipt{.id = envelope.token, .version = map.version};
   const Result<void> result =
-      precondition.and_then([&] { return check_request_current(map, envelope); }).and_then([&] {
-        return execute_operation(editor, envelope, receipt.first_id);
-      });
+      check_admin_role(map, envelope.request.sender_id, get_required_role(envelope.request))
+          .and_then([&] { return precondition; })
+          .and_then([&] { return check_request_current(map, envelope); })
+          .and_then([&] { return execute_operation(editor, envelope, receipt.first_id); });
   if (!result) {
     receipt.error = {result.error().code, result.error().message.substr(0, kMaxReceiptMessageSize)};
   }

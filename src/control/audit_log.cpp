@@ -6,10 +6,17 @@
 #include "admin/admin_operations.hpp"
 #include "base/units.hpp"
 #include "control/admin_transition.hpp"
+#include "map/administrators.hpp"
 #include "map/volume_access.hpp"
 
 namespace symblock {
 namespace {
+
+constexpr size_t kMaxRequestTextSize = 512;
+// For each administrator and controller. It also bounds how fast refusals displace other entries.
+constexpr int kMaxRefusalBurstCount = 100;
+constexpr Duration kRefusalInterval = std::chrono::seconds(10);
+constexpr const char* kClusterKeyName = "(cluster key)";
 
 std::string_view get_grant_option(GrantMode mode) {
   if (mode == GrantMode::kExclusive) return "";
@@ -29,6 +36,8 @@ std::string format_arguments(const AdminRequest& request) {
     text += fmt::format(" {:016x}", fmt::join(request.ids, " "));
   if (operation == AdminOperation::kSetPoolReplicas)
     text += fmt::format(" --replicas {}", request.count);
+  if (operation == AdminOperation::kCreateAdministrator)
+    text += fmt::format(" --role {}", get_admin_role_name(request.admin_role));
   if (request.size != 0) text += " --size " + format_exact_size(request.size);
   if (operation == AdminOperation::kCreateVolumes ||
       operation == AdminOperation::kSetVolumePolicy) {
@@ -53,25 +62,72 @@ bool is_audited(const AdminRequest& request) {
          (request.operation != AdminOperation::kCloseSessions || !request.names.empty());
 }
 
+// Also names the operations that are logged only if the sender's role is too low.
+std::string format_request(const AdminRequest& request) {
+  std::string name(get_operation_traits(request.operation).name);
+  if (request.operation == AdminOperation::kOpenSessions) name = "session open";
+  if (request.operation == AdminOperation::kSealVolumes) name = "volume delete";
+  if (name.empty()) name = fmt::format("operation {}", static_cast<int>(request.operation));
+  return name + format_arguments(request);
+}
+
+std::string truncate_text(const std::string& text, size_t max_size) {
+  if (text.size() <= max_size) return text;
+  return fmt::format("{}... ({} bytes)", text.substr(0, max_size), text.size());
+}
+
 }  // namespace
 
-void AuditLog::record_request(const ClusterMap& map, std::string_view sender_name,
+void AuditLog::record_request(const ClusterMap& map, const Identity& sender,
                               const AdminEnvelope& envelope) {
-  if (map.find_receipt(envelope.token) != nullptr || !is_audited(envelope.request)) {
+  const AdminRequest& request = envelope.request;
+  if (map.find_receipt(envelope.token) != nullptr || entries_.contains(envelope.token) ||
+      (!is_audited(request) &&
+       check_admin_role(map, request.sender_id, get_required_role(request)))) {
     return;
   }
-  entries_.try_emplace(envelope.token, Entry{std::string(sender_name), envelope});
+  Entry& entry = entries_[envelope.token] = {sender.name, "", envelope};
+  if (const Administrator* administrator = find_administrator(map, request.sender_id)) {
+    entry.administrator_name = administrator->name;
+    entry.omitted_refusal_count = std::exchange(refusals_[administrator->id].omitted_count, 0);
+  } else if (sender.host_id == 0) {
+    entry.administrator_name = kClusterKeyName;
+  }
+}
+
+bool AuditLog::admit_refusal(AdministratorId id, Timestamp now) {
+  Refusals& refusals = refusals_[id];
+  if (refusals.sustained_time - now >= kMaxRefusalBurstCount * kRefusalInterval) {
+    ++refusals.omitted_count;
+    return false;
+  }
+  refusals.sustained_time = std::max(refusals.sustained_time, now) + kRefusalInterval;
+  return true;
+}
+
+void AuditLog::add_entry(MapEditor& editor, const AdminEnvelope& envelope,
+                         uint64_t wall_time) const {
+  const auto found = entries_.find(envelope.token);
+  if (found == entries_.end() || found->second.administrator_name.empty()) return;
+  const Error& error = editor.get_map().find_receipt(envelope.token)->error;
+  editor.add_audit_entry(
+      {.time = wall_time,
+       .administrator_name = found->second.administrator_name,
+       .request = truncate_text(format_request(envelope.request), kMaxRequestTextSize),
+       .error = error,
+       .omitted_refusal_count = found->second.omitted_refusal_count});
 }
 
 void AuditLog::log_outcomes(const ClusterMap& map) {
-  std::erase_if(entries_, [&](const auto& entry) {
-    const auto& [sender_name, envelope] = entry.second;
-    const Receipt* receipt = map.find_receipt(envelope.token);
-    if (receipt == nullptr) return is_receipt_expired(map, envelope);
+  std::erase_if(entries_, [&](const auto& pair) {
+    const Entry& entry = pair.second;
+    const Receipt* receipt = map.find_receipt(entry.envelope.token);
+    if (receipt == nullptr) return is_receipt_expired(map, entry.envelope);
     spdlog::info(
-        "audit: {}{}, from {:?}, at map version {}: {}",
-        get_operation_traits(envelope.request.operation).name, format_arguments(envelope.request),
-        sender_name, receipt->version,
+        "audit: {}, from {:?}{}, at map version {}: {}", format_request(entry.envelope.request),
+        entry.process_name,
+        entry.administrator_name.empty() ? "" : fmt::format(" as {:?}", entry.administrator_name),
+        receipt->version,
         receipt->error.code == 0 ? "done" : fmt::format("refused: {:?}", receipt->error.message));
     return true;
   });

@@ -7,6 +7,7 @@
 
 #include "base/bytes.hpp"
 #include "base/result.hpp"
+#include "map/audit_entry.hpp"
 #include "map/cluster_map.hpp"
 
 namespace symblock {
@@ -40,19 +41,24 @@ class MapDatabase {
   using AppendCallback = std::function<void(AppendOutcome)>;
   using ReadCallback = std::function<void(Result<MapHistory>)>;
   using RecordCallback = std::function<void(Result<ByteVector>)>;
+  using AuditCallback = std::function<void(Result<std::vector<AuditEntry>>)>;
   using Callback = std::function<void(Result<void>)>;
 
   virtual ~MapDatabase() = default;
 
   // Atomically, if the head is `expected` (all zeros: if the database is empty), stores `delta` as
   // version next.version and sets the head to `next`. Must not resend after an unknown outcome.
+  // The same transaction stores `audit_entries`, and discards those beyond kMaxAuditEntryCount.
   virtual void append(MapHead expected, MapHead next, ByteVector delta,
-                      AppendCallback callback) = 0;
+                      std::vector<AuditEntry> audit_entries, AppendCallback callback) = 0;
   virtual void read(MapVersion known_version, ReadCallback callback) = 0;
   // Atomically, if the head is `head`, replaces the snapshot and discards the deltas of versions
   // below `first_kept_version`. Fails with ESTALE for another head.
   virtual void store_snapshot(MapHead head, ByteVector snapshot, MapVersion first_kept_version,
                               Callback callback) = 0;
+
+  // Returns, in order, the entries of each append whose first ID is in [first_id, end_id).
+  virtual void read_audit_entries(uint64_t first_id, uint64_t end_id, AuditCallback callback) = 0;
 
   // Each node name has one small value outside the map's history, which is empty at first.
   virtual void store_node_record(std::string node_name, ByteVector record, Callback callback) = 0;

@@ -163,14 +163,15 @@ void MapProposer::append_batch() {
   if (const auto result = check_map_structure(editor.get_map(), base.get()); !result) {
     fail_check(result.error().message.c_str(), __FILE__, __LINE__);
   }
-  append_delta(base->get_head(), editor.encode_delta());
+  append_delta(base->get_head(), editor.encode_delta(), editor.get_audit_entries());
 }
 
-void MapProposer::append_delta(MapHead base, const ByteVector& delta) {
+void MapProposer::append_delta(MapHead base, const ByteVector& delta,
+                               std::vector<AuditEntry> audit_entries) {
   is_appending_ = true;
   batch_head_ = load_value<MapChangeHeader>(delta.data()).get_head();
   auto callback = [this, delta](AppendOutcome outcome) { handle_append(outcome, delta); };
-  database_.append(base, batch_head_, delta, std::move(callback));
+  database_.append(base, batch_head_, delta, std::move(audit_entries), std::move(callback));
   store_.prepare_delta(delta);
 }
 

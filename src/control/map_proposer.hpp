@@ -46,6 +46,7 @@ class MapProposer {
   [[nodiscard]] MapVersion get_committed_version() const { return committed_version_; }
   // Whether a proposal or a read has waited so long that other nodes should not rely on this one.
   [[nodiscard]] bool is_stalled() const;
+  [[nodiscard]] MapDatabase& get_database() const { return database_; }
   // Why the database cannot be used. Empty if it can.
   [[nodiscard]] const std::string& get_database_error() const { return database_error_; }
 
@@ -63,7 +64,8 @@ class MapProposer {
   Result<void> apply_history(MapVersion known_version, const MapHistory& history);
   void set_database_error(std::string message);
   void append_batch();
-  void append_delta(MapHead base, const ByteVector& delta);
+  void append_delta(MapHead base, const ByteVector& delta,
+                    std::vector<AuditEntry> audit_entries = {});
   void handle_append(AppendOutcome outcome, const ByteVector& delta);
   void resolve_append();
   void complete_proposals(size_t count);

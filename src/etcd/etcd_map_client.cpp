@@ -6,6 +6,7 @@
 #include <sstream>
 
 #include "base/byte_string.hpp"
+#include "base/serialization.hpp"
 #include "etcd/compression.hpp"
 #include "etcd/member_connections.hpp"
 
@@ -18,9 +19,12 @@ constexpr std::string_view kSnapshotKey = "snapshot";
 constexpr std::string_view kSnapshotVersionKey = "snapshot_version";
 // Extends the timeout of a large request, for a throughput of at least 4 MB/s.
 constexpr Duration kTimeoutPerByte = std::chrono::nanoseconds(250);
+constexpr uint32_t kAuditReadTimeoutFactor = 2;
 constexpr uint32_t kMaxTimeoutDoublings = 6;
 
 std::string format_delta_key(uint64_t version) { return fmt::format("delta/{:010}", version); }
+
+std::string format_audit_key(uint64_t id) { return fmt::format("audit/{:020}", id); }
 
 std::string format_node_key(std::string_view name) { return fmt::format("node/{}", name); }
 
@@ -115,9 +119,21 @@ class Transaction {
   void replace_snapshot(MapVersion version, ByteSpan snapshot, uint64_t first_kept_version) {
     put_value(kSnapshotKey, compress_value(snapshot));
     put_value(kSnapshotVersionKey, std::to_string(version));
+    delete_range(format_delta_key(0), format_delta_key(first_kept_version));
+  }
+
+  void delete_range(std::string_view first_key, std::string_view end_key) {
     add_operation("request_delete_range",
-                  {{"key", encode_key(format_delta_key(0))},
-                   {"range_end", encode_key(format_delta_key(first_kept_version))}});
+                  {{"key", encode_key(first_key)}, {"range_end", encode_key(end_key)}});
+  }
+
+  // etcd refuses a deletion that overlaps a put, so the new entries are kept even if too many.
+  void append_audit_entries(const std::vector<AuditEntry>& entries) {
+    const uint64_t first_id = entries.front().id;
+    put_value(format_audit_key(first_id), compress_value(encode_value(entries)));
+    if (entries.back().id <= kMaxAuditEntryCount) return;
+    const uint64_t first_kept_id = entries.back().id + 1 - kMaxAuditEntryCount;
+    delete_range(format_audit_key(0), format_audit_key(std::min(first_id, first_kept_id)));
   }
 
   [[nodiscard]] Result<Json> commit(uint32_t timeout_factor = 1) const {
@@ -149,11 +165,13 @@ EtcdCluster::EtcdCluster(const ClusterConfig& config)
 
 EtcdCluster::~EtcdCluster() = default;
 
-AppendOutcome EtcdMapClient::append_delta(MapHead expected, MapHead next, ByteSpan delta) {
+AppendOutcome EtcdMapClient::append_delta(MapHead expected, MapHead next, ByteSpan delta,
+                                          const std::vector<AuditEntry>& audit_entries) {
   Transaction transaction(cluster_);
   transaction.require_head(expected);
   transaction.put_value(format_delta_key(next.version), compress_value(delta));
   transaction.put_value(kHeadKey, format_head(next));
+  if (!audit_entries.empty()) transaction.append_audit_entries(audit_entries);
   const auto response = transaction.commit();
   if (!response) {
     spdlog::debug("map version {} has an unknown outcome: {}", next.version,
@@ -161,6 +179,25 @@ AppendOutcome EtcdMapClient::append_delta(MapHead expected, MapHead next, ByteSp
     return AppendOutcome::kUnknown;
   }
   return has_succeeded(*response) ? AppendOutcome::kCommitted : AppendOutcome::kConflict;
+}
+
+Result<std::vector<AuditEntry>> EtcdMapClient::read_audit_entries(uint64_t first_id,
+                                                                  uint64_t end_id) {
+  Transaction transaction(cluster_);
+  transaction.get_range(format_audit_key(first_id), format_audit_key(end_id));
+  const auto response = transaction.commit(kAuditReadTimeoutFactor);
+  if (!response) {
+    return make_error(EAGAIN, "cannot read the audit log from etcd: {}", response.error().message);
+  }
+  std::vector<AuditEntry> entries;
+  for (const Json& pair : get_field(*response, "/responses/0/response_range/kvs")) {
+    auto batch = decompress_value(get_bytes_field(pair, "/value")).and_then([](ByteSpan bytes) {
+      return decode_value<std::vector<AuditEntry>>(bytes, "audit entries");
+    });
+    if (!batch) return batch;
+    std::ranges::move(*batch, std::back_inserter(entries));
+  }
+  return entries;
 }
 
 // The first transaction is small and linearizable, so the short timeout suits it.

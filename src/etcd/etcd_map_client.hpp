@@ -6,6 +6,7 @@
 //   snapshot          The newest snapshot.
 //   snapshot_version  Its version.
 //   node/NAME         The record of a node.
+//   audit/ID          The audit entries of one map version. The first one's ID has 20 digits.
 #pragma once
 
 #include <atomic>
@@ -41,7 +42,9 @@ class EtcdMapClient {
  public:
   explicit EtcdMapClient(EtcdCluster& cluster) : cluster_(cluster) {}
 
-  AppendOutcome append_delta(MapHead expected, MapHead next, ByteSpan delta);
+  AppendOutcome append_delta(MapHead expected, MapHead next, ByteSpan delta,
+                             const std::vector<AuditEntry>& audit_entries = {});
+  Result<std::vector<AuditEntry>> read_audit_entries(uint64_t first_id, uint64_t end_id);
   Result<MapHistory> read_history(MapVersion known_version);
   // Returns the version that one member has applied. Needs no quorum.
   Result<MapVersion> read_applied_version();

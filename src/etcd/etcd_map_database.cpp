@@ -67,10 +67,11 @@ void EtcdMapDatabase::submit_request(Operation operation, Completion completion)
 }
 
 void EtcdMapDatabase::append(MapHead expected, MapHead next, ByteVector delta,
-                             AppendCallback callback) {
-  submit_request([expected, next, delta = std::move(delta)](
-                     EtcdMapClient& client) { return client.append_delta(expected, next, delta); },
-                 std::move(callback));
+                             std::vector<AuditEntry> audit_entries, AppendCallback callback) {
+  submit_request(
+      [expected, next, delta = std::move(delta), entries = std::move(audit_entries)](
+          EtcdMapClient& client) { return client.append_delta(expected, next, delta, entries); },
+      std::move(callback));
 }
 
 void EtcdMapDatabase::read(MapVersion known_version, ReadCallback callback) {
@@ -86,6 +87,12 @@ void EtcdMapDatabase::store_snapshot(MapHead head, ByteVector snapshot,
         return client.store_snapshot(head, snapshot, first_kept_version);
       },
       std::move(callback));
+}
+
+void EtcdMapDatabase::read_audit_entries(uint64_t first_id, uint64_t end_id,
+                                         AuditCallback callback) {
+  submit_request([=](EtcdMapClient& client) { return client.read_audit_entries(first_id, end_id); },
+                 std::move(callback));
 }
 
 void EtcdMapDatabase::store_node_record(std::string node_name, ByteVector record,

@@ -26,10 +26,12 @@ class EtcdMapDatabase final : public MapDatabase {
 
   [[nodiscard]] std::vector<EtcdMemberStatus> list_members() const;
 
-  void append(MapHead expected, MapHead next, ByteVector delta, AppendCallback callback) override;
+  void append(MapHead expected, MapHead next, ByteVector delta,
+              std::vector<AuditEntry> audit_entries, AppendCallback callback) override;
   void read(MapVersion known_version, ReadCallback callback) override;
   void store_snapshot(MapHead head, ByteVector snapshot, MapVersion first_kept_version,
                       Callback callback) override;
+  void read_audit_entries(uint64_t first_id, uint64_t end_id, AuditCallback callback) override;
   void store_node_record(std::string node_name, ByteVector record, Callback callback) override;
   void read_node_record(std::string node_name, RecordCallback callback) override;
 

@@ -5,7 +5,6 @@
 #include "base/resource_shortage.hpp"
 
 namespace symblock {
-namespace {
 
 // Scripts depend on these names.
 std::string_view get_error_code(int error_number) {
@@ -46,8 +45,6 @@ std::string_view get_error_code(int error_number) {
       return "failed";
   }
 }
-
-}  // namespace
 
 Json describe_error(const std::exception& error) {
   Json description = {{"code", "failed"}, {"message", describe_exception(error)}};

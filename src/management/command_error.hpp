@@ -54,6 +54,8 @@ class GuardError : public CommandError {
   std::vector<std::string> options_;
 };
 
+// Returns the stable name of an errno value.
+std::string_view get_error_code(int error_number);
 // Returns an object with "code" and "message", and for a GuardError also "options".
 Json describe_error(const std::exception& error);
 

@@ -13,6 +13,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/admin_role.hpp"
 #include "base/persistent_map.hpp"
 #include "base/persistent_vector.hpp"
 #include "base/result.hpp"
@@ -410,16 +411,29 @@ struct Host {
   std::vector<Grant> grants;           // Ordered by volume.
   MapVersion restriction_version = 0;  // The map version that created it or last fenced it.
   NvmeIdentity nvme{};
+  AdministratorId key_issuer_id = kFirstAdministratorId;  // May be deleted.
 
   [[nodiscard]] const Grant* find_grant(VolumeId volume_id) const;
 };
 
+// A person or a program with its own key (map/administrators.hpp).
+struct Administrator {
+  AdministratorId id = 0;
+  std::string name;
+  AdminRole role = AdminRole::kViewer;
+  MapVersion creation_version = 0;
+  AdministratorId creator_id = 0;  // 0 if the cluster key created it.
+};
+
 struct Session {
+  static constexpr size_t kRequiredFieldCount = 5;
+
   SessionId id = 0;
   std::string owner_name;   // The host, for display and for closing a restarted agent's sessions.
   NodeId owner_node = 0;    // If not 0, the controller whose eviction closes the session.
   HostId host_id = 0;       // The host whose grants apply. With 0, it reaches every volume.
   WriterId library_id = 0;  // Only for a library: random, and the same for its handle's sessions.
+  AdministratorId administrator_id = 0;  // Who opened it, unless a host or a node did.
 };
 
 using AttachmentId = uint64_t;  // Random.
@@ -496,6 +510,8 @@ struct ClusterSettings {
   uint32_t next_namespace_id = 1;
   uint32_t pool_replica_count = kMinPoolReplicaCount;  // The target of each base slice.
   ScheduleId next_schedule_id = 1;
+  AdministratorId next_administrator_id = kFirstAdministratorId + 1;
+  uint64_t audit_entry_count = 0;  // Including those that the database has discarded.
 };
 
 // Ordered, so that iteration is deterministic.
@@ -523,6 +539,7 @@ struct ClusterMap {
   EntryTable<uint64_t, Proposer> proposers;
   EntryTable<SnapshotId, Snapshot> snapshots;
   EntryTable<ScheduleId, Schedule> schedules;
+  EntryTable<AdministratorId, Administrator> administrators;   // See map/administrators.hpp.
   EntryTable<std::string, VolumeId> volume_ids;                // By name; derived, if not deleted.
   EntryTable<VolumeId, std::vector<SnapshotCut>> volume_cuts;  // Derived from `snapshots`.
   // The count is a power of two, at least 2. An unchanged base slice keeps its pointer, except

@@ -119,24 +119,30 @@ Result<void> check_host_detached(const ClusterMap& map, HostId host_id) {
   return {};
 }
 
-Result<void> create_host(MapEditor& editor, const std::string& name, const NvmeIdentity& nvme) {
+Result<void> create_host(MapEditor& editor, const std::string& name, const NvmeIdentity& nvme,
+                         AdministratorId issuer_id) {
   const ClusterMap& map = editor.get_map();
   if (map.find_host(name) != nullptr) return make_error(EEXIST, "host {:?} already exists", name);
   if (map.hosts->size() >= kMaxHostCount) {
     return make_error(ENOSPC, "cannot create a host: the limit of {} exist", kMaxHostCount);
   }
   if (auto result = check_name(name, "host"); !result) return result;
-  Host host{
-      .name = name, .key_version = map.version, .restriction_version = map.version, .nvme = nvme};
+  Host host{.name = name,
+            .key_version = map.version,
+            .restriction_version = map.version,
+            .nvme = nvme,
+            .key_issuer_id = issuer_id};
   return check_nvme_host(map, host).map([&] {
     host.id = editor.edit_settings().next_host_id++;
     editor.put_host(host);
   });
 }
 
-Result<void> rekey_host(MapEditor& editor, std::string_view name, const NvmeIdentity& nvme) {
+Result<void> rekey_host(MapEditor& editor, std::string_view name, const NvmeIdentity& nvme,
+                        AdministratorId issuer_id) {
   return edit_host(editor, name, [&](Host& host) {
     host.key_version = editor.get_map().version;
+    host.key_issuer_id = issuer_id;
     if (!nvme.nqn.empty() || !nvme.addresses.empty()) host.nvme = nvme;
     return check_nvme_host(editor.get_map(), host).map([&] {
       close_host_sessions(editor, host.id);

@@ -23,9 +23,11 @@ Result<HostId> get_unfenced_host_id(const ClusterMap& map, std::string_view name
 Result<void> check_host_detached(const ClusterMap& map, HostId host_id);
 
 // The new host's key_version is the edited version.
-Result<void> create_host(MapEditor& editor, const std::string& name, const NvmeIdentity& nvme = {});
+Result<void> create_host(MapEditor& editor, const std::string& name, const NvmeIdentity& nvme = {},
+                         AdministratorId issuer_id = kFirstAdministratorId);
 // These three close the host's sessions. An empty `nvme` keeps the host's.
-Result<void> rekey_host(MapEditor& editor, std::string_view name, const NvmeIdentity& nvme = {});
+Result<void> rekey_host(MapEditor& editor, std::string_view name, const NvmeIdentity& nvme = {},
+                        AdministratorId issuer_id = kFirstAdministratorId);
 // Without `detaches_clients`, it fails if check_host_detached does.
 Result<void> delete_host(MapEditor& editor, std::string_view name, bool detaches_clients);
 Result<void> fence_host(MapEditor& editor, std::string_view name);

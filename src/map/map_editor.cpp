@@ -169,6 +169,22 @@ void MapEditor::put_host(const Host& host) {
   edit_table(&ClusterMap::hosts).insert_or_assign(host.id, host);
 }
 
+void MapEditor::put_administrator(const Administrator& administrator) {
+  edited_administrators_.insert(administrator.id);
+  edit_table(&ClusterMap::administrators).insert_or_assign(administrator.id, administrator);
+}
+
+void MapEditor::erase_administrator(AdministratorId id) {
+  edited_administrators_.insert(id);
+  edit_table(&ClusterMap::administrators).erase(id);
+}
+
+void MapEditor::add_audit_entry(AuditEntry entry) {
+  entry.id = ++edit_settings().audit_entry_count;
+  entry.map_version = map_.version;
+  audit_entries_.push_back(std::move(entry));
+}
+
 void MapEditor::put_attachment(const Attachment& attachment) {
   edited_attachments_.insert(attachment.id);
   edit_table(&ClusterMap::attachments).insert_or_assign(attachment.id, attachment);
@@ -218,16 +234,18 @@ SessionId MapEditor::allocate_session_ids(uint32_t count) {
 }
 
 ByteVector MapEditor::encode_delta() const {
-  MapChange change{.settings = map_.settings,
-                   .nodes = collect_table_change(map_.nodes, edited_nodes_),
-                   .volumes = collect_table_change(map_.volumes, edited_volumes_),
-                   .sessions = collect_table_change(map_.sessions, edited_sessions_),
-                   .receipts = collect_table_change(map_.receipts, edited_receipts_),
-                   .hosts = collect_table_change(map_.hosts, edited_hosts_),
-                   .attachments = collect_table_change(map_.attachments, edited_attachments_),
-                   .proposers = collect_table_change(map_.proposers, edited_proposers_),
-                   .snapshots = collect_table_change(map_.snapshots, edited_snapshots_),
-                   .schedules = collect_table_change(map_.schedules, edited_schedules_)};
+  MapChange change{
+      .settings = map_.settings,
+      .nodes = collect_table_change(map_.nodes, edited_nodes_),
+      .volumes = collect_table_change(map_.volumes, edited_volumes_),
+      .sessions = collect_table_change(map_.sessions, edited_sessions_),
+      .receipts = collect_table_change(map_.receipts, edited_receipts_),
+      .hosts = collect_table_change(map_.hosts, edited_hosts_),
+      .attachments = collect_table_change(map_.attachments, edited_attachments_),
+      .proposers = collect_table_change(map_.proposers, edited_proposers_),
+      .snapshots = collect_table_change(map_.snapshots, edited_snapshots_),
+      .schedules = collect_table_change(map_.schedules, edited_schedules_),
+      .administrators = collect_table_change(map_.administrators, edited_administrators_)};
   const std::vector<size_t> indexes = map_.list_changed_bases(predecessor_.get());
   change.base_slices.reserve(indexes.size());
   for (const size_t index : indexes) {

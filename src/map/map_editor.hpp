@@ -7,6 +7,7 @@
 
 #include "base/bytes.hpp"
 #include "base/result.hpp"
+#include "map/audit_entry.hpp"
 #include "map/cluster_map.hpp"
 
 namespace symblock {
@@ -47,6 +48,10 @@ class MapEditor {
   void put_session(const Session& session);
   void put_receipt(const Receipt& receipt);
   void put_host(const Host& host);
+  void put_administrator(const Administrator& administrator);
+  void erase_administrator(AdministratorId id);
+  // Sets the entry's ID and map version.
+  void add_audit_entry(AuditEntry entry);
   void put_attachment(const Attachment& attachment);
   void put_proposer(const Proposer& proposer);
   void put_snapshot(const Snapshot& snapshot);
@@ -69,6 +74,7 @@ class MapEditor {
 
   // The number of calls that have edited the map.
   [[nodiscard]] uint64_t get_edit_count() const { return edit_count_; }
+  [[nodiscard]] const std::vector<AuditEntry>& get_audit_entries() const { return audit_entries_; }
   // The delta is also an update for MapStore::apply_update.
   [[nodiscard]] ByteVector encode_delta() const;
 
@@ -89,6 +95,8 @@ class MapEditor {
   std::set<uint64_t> edited_proposers_;
   std::set<SnapshotId> edited_snapshots_;
   std::set<ScheduleId> edited_schedules_;
+  std::set<AdministratorId> edited_administrators_;
+  std::vector<AuditEntry> audit_entries_;
   uint32_t allocated_session_count_ = 0;
   uint64_t edit_count_ = 0;
 };

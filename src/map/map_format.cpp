@@ -101,7 +101,8 @@ ByteVector encode_map_snapshot(const ClusterMap& map) {
                    .attachments = list_entries(map.attachments),
                    .proposers = list_entries(map.proposers),
                    .snapshots = list_entries(map.snapshots),
-                   .schedules = list_entries(map.schedules)};
+                   .schedules = list_entries(map.schedules),
+                   .administrators = list_entries(map.administrators)};
   for (uint32_t index = 0; index < map.base_slices.size(); ++index) {
     change.base_slices.push_back({index, *map.base_slices[index]});
   }
@@ -161,6 +162,7 @@ Result<MapPointer> apply_map_change(const ClusterMap* base, const EncodedMapChan
   apply_table_change(map->proposers, body->proposers);
   apply_table_change(map->snapshots, body->snapshots);
   apply_table_change(map->schedules, body->schedules);
+  apply_table_change(map->administrators, body->administrators);
   map->volume_cuts = index_volume_cuts(*map, base);
 
   if (base == nullptr) map->base_slices.append_defaults(body->base_slices.size());

@@ -55,6 +55,7 @@ struct MapChange {
   TableChange<Proposer> proposers;
   TableChange<Snapshot> snapshots;
   TableChange<Schedule> schedules;
+  TableChange<Administrator> administrators;
 };
 
 // One change of an update, whose checksum has been verified.

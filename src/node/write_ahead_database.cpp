@@ -42,12 +42,13 @@ WriteAheadDatabase::WriteAheadDatabase(Reactor& reactor, MapDatabase& database,
       request_peer_reads_(std::move(request_peer_reads)) {}
 
 void WriteAheadDatabase::append(MapHead expected, MapHead next, ByteVector delta,
-                                AppendCallback callback) {
+                                std::vector<AuditEntry> audit_entries, AppendCallback callback) {
   auto handle_outcome = [this, delta, callback = std::move(callback)](AppendOutcome outcome) {
     if (outcome != AppendOutcome::kCommitted) return callback(outcome);
     deliver_when_stored({&delta, 1}, std::bind_front(callback, outcome));
   };
-  database_.append(expected, next, std::move(delta), std::move(handle_outcome));
+  database_.append(expected, next, std::move(delta), std::move(audit_entries),
+                   std::move(handle_outcome));
 }
 
 void WriteAheadDatabase::read(MapVersion known_version, ReadCallback callback) {

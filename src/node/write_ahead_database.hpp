@@ -20,11 +20,15 @@ class WriteAheadDatabase final : public MapDatabase {
   WriteAheadDatabase(Reactor& reactor, MapDatabase& database, const MapStore& store,
                      MapWriter& writer, std::function<void()> request_peer_reads);
 
-  void append(MapHead expected, MapHead next, ByteVector delta, AppendCallback callback) override;
+  void append(MapHead expected, MapHead next, ByteVector delta,
+              std::vector<AuditEntry> audit_entries, AppendCallback callback) override;
   void read(MapVersion known_version, ReadCallback callback) override;
   void store_snapshot(MapHead head, ByteVector snapshot, MapVersion first_kept_version,
                       Callback callback) override {
     database_.store_snapshot(head, std::move(snapshot), first_kept_version, std::move(callback));
+  }
+  void read_audit_entries(uint64_t first_id, uint64_t end_id, AuditCallback callback) override {
+    database_.read_audit_entries(first_id, end_id, std::move(callback));
   }
   void store_node_record(std::string node_name, ByteVector record, Callback callback) override {
     database_.store_node_record(std::move(node_name), std::move(record), std::move(callback));

@@ -45,8 +45,9 @@ Result<HostView> make_host_view(const ClusterMap& map, const Node& node,
                 .key_version = host.key_version,
                 .is_accessible = !node.is_shutting_down};
   if (addresses.empty()) {
-    view.secrets =
-        derive_chap_secrets(derive_host_credential(node_credential, host.name, host.key_version));
+    view.secrets = derive_chap_secrets(
+        derive_host_credential(derive_administrator_credential(node_credential, host.key_issuer_id),
+                               host.name, host.key_version));
   }
   for (const Grant& grant : host.grants | std::views::take(kMaxNamespaceCount)) {
     const Volume* volume = map.find_volume(grant.volume_id);

@@ -8,6 +8,8 @@
 
 #include <algorithm>
 #include <bit>
+#include <charconv>
+#include <functional>
 #include <memory>
 
 #include "base/byte_string.hpp"
@@ -15,6 +17,8 @@
 
 namespace symblock {
 namespace {
+
+constexpr std::string_view kTokenPrefix = "symblock_";
 
 // OpenSSL's EVP functions need global state that it frees in `exit`, while the library's threads
 // may still run. These functions have none.
@@ -102,17 +106,46 @@ bool are_secrets_equal(const Secret& left, const Secret& right) {
   return CRYPTO_memcmp(left.data(), right.data(), left.size()) == 0;
 }
 
-Credential derive_administrator_credential(const Credential& issuer) {
-  if (issuer.role == CredentialRole::kAdministrator) return issuer;
-  SYMBLOCK_CHECK(issuer.role == CredentialRole::kNode);
-  return {CredentialRole::kAdministrator, compute_mac(issuer.key, "symblock administrator key")};
+Credential derive_administrator_credential(const Credential& node_credential, AdministratorId id) {
+  SYMBLOCK_CHECK(node_credential.role == CredentialRole::kNode);
+  // The first administrator's key is that of releases with only one.
+  const ByteSpan id_bytes = id == kFirstAdministratorId ? ByteSpan() : get_value_bytes(id);
+  return {.role = CredentialRole::kAdministrator,
+          .key = compute_mac(node_credential.key, "symblock administrator key", {id_bytes}),
+          .administrator_id = id};
 }
 
 Credential derive_host_credential(const Credential& issuer, std::string_view host_name,
                                   MapVersion key_version) {
-  const Secret key = compute_mac(derive_administrator_credential(issuer).key, "symblock host key",
+  const Credential administrator = issuer.role == CredentialRole::kAdministrator
+                                       ? issuer
+                                       : derive_administrator_credential(issuer);
+  const Secret key = compute_mac(administrator.key, "symblock host key",
                                  {get_value_bytes(key_version), as_byte_span(host_name)});
-  return {CredentialRole::kHost, key, key_version};
+  return {CredentialRole::kHost, key, key_version, administrator.administrator_id};
+}
+
+Secret mask_administrator_key(const Secret& key, AdministratorId id, const Secret& creator_key) {
+  Secret result = compute_mac(creator_key, "symblock key mask", {get_value_bytes(id)});
+  std::ranges::transform(result, key, result.begin(), std::bit_xor());
+  return result;
+}
+
+std::string format_token(const Credential& credential) {
+  SYMBLOCK_CHECK(credential.role == CredentialRole::kAdministrator);
+  return fmt::format("{}{}_{}", kTokenPrefix, credential.administrator_id,
+                     format_key(credential.key));
+}
+
+std::optional<Credential> parse_token(std::string_view token) {
+  if (!token.starts_with(kTokenPrefix)) return std::nullopt;
+  AdministratorId id = 0;
+  const char* end = std::from_chars(token.begin() + kTokenPrefix.size(), token.end(), id).ptr;
+  token.remove_prefix(end - token.begin());
+  if (id == 0 || id > kMaxAdministratorId || !token.starts_with('_')) return std::nullopt;
+  const std::optional<Secret> key = parse_key(token.substr(1));
+  if (!key) return std::nullopt;
+  return Credential{.role = CredentialRole::kAdministrator, .key = *key, .administrator_id = id};
 }
 
 std::string format_key(const Secret& key) {

@@ -1,5 +1,6 @@
 // The keys with which processes authenticate. docs/security.md describes their hierarchy:
-// the cluster key derives the administrator key, which derives each host's key.
+// the cluster key derives each administrator's key, which derives the keys of the hosts that this
+// administrator has created or rekeyed.
 #pragma once
 
 #include <array>
@@ -9,6 +10,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/admin_role.hpp"
 #include "base/bytes.hpp"
 #include "base/types.hpp"
 
@@ -23,7 +25,7 @@ using ShortKey = std::array<std::byte, 16>;
 // Ordered by decreasing privilege. The values are part of the wire format.
 enum class CredentialRole : uint8_t {
   kNode = 0,           // The cluster key. Controllers, pool nodes and etcd members have it.
-  kAdministrator = 1,  // Every admin request and every volume.
+  kAdministrator = 1,  // What its AdminRole in the map allows.
   kHost = 2,           // Its own sessions, and the volumes that are granted to it.
 };
 
@@ -32,6 +34,8 @@ struct Credential {
   Secret key{};
   // For a host: the map version that issued the key. The key also depends on the host's name.
   MapVersion key_version = 0;
+  // The administrator, or the one who issued a host's key. The key depends on it.
+  AdministratorId administrator_id = kFirstAdministratorId;
 
   friend bool operator==(const Credential&, const Credential&) = default;
 };
@@ -47,10 +51,19 @@ uint64_t compute_short_mac(const ShortKey& key, ByteSpan bytes);
 // Takes a time that is independent of the values.
 bool are_secrets_equal(const Secret& left, const Secret& right);
 
-// `issuer` is the node credential or the administrator's.
-Credential derive_administrator_credential(const Credential& issuer);
+Credential derive_administrator_credential(const Credential& node_credential,
+                                           AdministratorId id = kFirstAdministratorId);
+// `issuer` is an administrator's credential. The node credential stands for the first one's.
 Credential derive_host_credential(const Credential& issuer, std::string_view host_name,
                                   MapVersion key_version);
+
+// Encrypts or decrypts the key of the new administrator `id` for its creator, who has
+// `creator_key`. Each mask is used for one key only.
+Secret mask_administrator_key(const Secret& key, AdministratorId id, const Secret& creator_key);
+
+// An administrator's credential as one word, for HTTP.
+std::string format_token(const Credential& credential);
+std::optional<Credential> parse_token(std::string_view token);
 
 // The text form is 64 hexadecimal digits.
 std::string format_key(const Secret& key);

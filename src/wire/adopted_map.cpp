@@ -1,6 +1,7 @@
 #include "wire/adopted_map.hpp"
 
 #include "base/test_hooks.hpp"
+#include "map/administrators.hpp"
 
 namespace symblock {
 
@@ -33,13 +34,18 @@ bool AdoptedMap::is_incarnation_current(const Identity& identity) const {
 }
 
 bool AdoptedMap::is_key_revoked(const Identity& peer) const {
+  if (const AdministratorId id = peer.get_administrator_id(); id != 0) {
+    return map_ && id < map_->settings.next_administrator_id &&
+           find_administrator(*map_, id) == nullptr;
+  }
   if (peer.credential.role != CredentialRole::kHost ||
       peer.credential.key_version > get_version()) {
     return false;
   }
   const Host* host = nullptr;
   if (map_) host = peer.host_id != 0 ? map_->find_host(peer.host_id) : map_->find_host(peer.name);
-  return host == nullptr || host->key_version != peer.credential.key_version;
+  return host == nullptr || host->key_version != peer.credential.key_version ||
+         host->key_issuer_id != peer.credential.administrator_id;
 }
 
 }  // namespace symblock

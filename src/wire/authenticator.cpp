@@ -15,6 +15,7 @@ Secret Authenticator::generate_nonce() {
 
 void Authenticator::add_credential(HelloRequest& hello) {
   hello.role = credential_.role;
+  hello.administrator_id = credential_.administrator_id;
   hello.key_version = credential_.key_version;
   hello.nonce = generate_nonce();
 }
@@ -31,13 +32,18 @@ bool Authenticator::send_challenge(ChannelState& channel, ByteSpan hello_body) {
     return false;
   }
   Credential credential = credential_;
-  if (role == CredentialRole::kAdministrator) {
-    credential = derive_administrator_credential(credential);
-  } else if (role == CredentialRole::kHost) {
+  if (role != CredentialRole::kNode) {
+    if (channel.handshake.hello.administrator_id == 0) return false;
+    credential =
+        derive_administrator_credential(credential, channel.handshake.hello.administrator_id);
+  }
+  if (role == CredentialRole::kHost) {
     credential = derive_host_credential(credential, channel.get_peer().name,
                                         channel.handshake.hello.key_version);
   }
-  channel.get_mutable_peer().credential = {.role = role, .key_version = credential.key_version};
+  channel.get_mutable_peer().credential = {.role = role,
+                                           .key_version = credential.key_version,
+                                           .administrator_id = credential.administrator_id};
   const Secret secret =
       derive_connection_secret(credential.key, channel.handshake.hello_header, hello_body);
   const Secret nonce = generate_nonce();

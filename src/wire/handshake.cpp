@@ -5,6 +5,7 @@
 
 #include "base/byte_string.hpp"
 #include "base/test_hooks.hpp"
+#include "map/administrators.hpp"
 
 namespace symblock {
 namespace {
@@ -189,6 +190,7 @@ void Handshake::verify_hello(ChannelState& channel, MapVersion peer_version) {
                           fmt::format("the port belongs to node ID {}, not to node ID {}",
                                       identity_.shard.node, hello.target.node));
   }
+  if (refuse_administrator(channel)) return;
   if (hello.role == CredentialRole::kHost) {
     if (hello.key_version > adopted_.get_version()) {
       return refuse_channel(channel, RefusalCode::kNotAdmitted,
@@ -290,10 +292,29 @@ bool Handshake::handle_refusal(ChannelState& channel, const FrameHeader& header,
 bool Handshake::refuse_revoked_key(ChannelState& channel) {
   if (!adopted_.is_key_revoked(channel.get_peer())) return false;
   record_probe("messenger.revoked_key");
-  refuse_channel(channel, RefusalCode::kRevokedKey,
-                 fmt::format("host {:?} was deleted or has a newer key than key_version {}",
-                             channel.get_peer().name, channel.get_peer().credential.key_version));
+  const Identity& peer = channel.get_peer();
+  refuse_channel(
+      channel, RefusalCode::kRevokedKey,
+      peer.get_administrator_id() != 0
+          ? fmt::format("the administrator with ID {} was deleted", peer.get_administrator_id())
+          : fmt::format("host {:?} was deleted or has a newer key than key_version {}", peer.name,
+                        peer.credential.key_version));
   return true;
+}
+
+// A viewer reaches only control loops, so the data path needs no check of roles.
+bool Handshake::refuse_administrator(ChannelState& channel) {
+  const AdministratorId id = channel.get_peer().get_administrator_id();
+  if (id >= adopted_.get_map()->settings.next_administrator_id) {
+    refuse_channel(channel, RefusalCode::kNotAdmitted,
+                   fmt::format("administrator_id {} is newer than the node's map version {}", id,
+                               adopted_.get_version()));
+    return true;
+  }
+  if (identity_.shard.index == kControlShardIndex) return false;
+  const Result<void> result = check_admin_role(*adopted_.get_map(), id, AdminRole::kOperator);
+  if (!result) refuse_channel(channel, RefusalCode::kRevokedKey, result.error().message);
+  return !result;
 }
 
 // The connecting side closes the channel; the handshake timer does if it fails to.
@@ -319,6 +340,10 @@ void Handshake::verify_peer(ChannelState& channel, const ClusterMap* previous) {
   if (channel.limits.host_usage != nullptr && previous->hosts != adopted_.get_map()->hosts &&
       adopted_.is_key_revoked(channel.get_peer())) {
     channels_.close_channel(channel, EKEYREVOKED, "the host's key was revoked");
+  }
+  if (channel.is_established() && channel.get_peer().get_administrator_id() != 0 &&
+      adopted_.is_key_revoked(channel.get_peer())) {
+    channels_.close_channel(channel, EKEYREVOKED, "the administrator was deleted");
   }
   const MapVersion identity_version = channel.handshake.identity_version;
   if (identity_version != 0 && identity_version <= adopted_.get_version() &&

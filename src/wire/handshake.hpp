@@ -63,6 +63,7 @@ class Handshake {
   bool handle_refusal(ChannelState& channel, const FrameHeader& header, ByteSpan body);
   // Returns whether it has refused the channel.
   bool refuse_revoked_key(ChannelState& channel);
+  bool refuse_administrator(ChannelState& channel);
   void refuse_channel(ChannelState& channel, RefusalCode code, const std::string& reason);
   void establish_channel(ChannelState& channel);
 

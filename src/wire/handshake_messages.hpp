@@ -33,11 +33,13 @@ struct HelloRequest {
   uint64_t target_incarnation = 0;
   uint64_t sequence = 0;  // Increases with each connection that the sender opens.
   uint64_t map_hash = 0;  // Of the frame's map version.
-  CredentialRole role{};
-  std::array<uint8_t, 3> reserved{};
+  CredentialRole role : 8 {};
+  AdministratorId administrator_id : 24 = 0;  // As in Credential.
   MapVersion key_version = 0;
   Secret nonce{};
 };
+
+static_assert(sizeof(HelloRequest) == 72);
 
 // kChallenge: answered by kProof, whose body is the connecting side's proof.
 struct Challenge {

@@ -363,7 +363,8 @@ class MessengerCore final : public std::enable_shared_from_this<MessengerCore>,
       handshake_.verify_peer(channel, previous);
     };
     const ClusterMap& map = *adopted_.get_map();
-    if (previous != nullptr && previous->nodes == map.nodes && previous->hosts == map.hosts) {
+    if (previous != nullptr && previous->nodes == map.nodes && previous->hosts == map.hosts &&
+        previous->administrators == map.administrators) {
       catch_up_.for_each_waiting_channel(check_channel);
     } else {
       channels_.for_each_channel(check_channel);

@@ -53,6 +53,10 @@ struct Identity {
   [[nodiscard]] std::string_view get_host_name() const {
     return credential.role == CredentialRole::kHost ? name : std::string_view();
   }
+  // Returns 0 for a host's credential and for the nodes'.
+  [[nodiscard]] AdministratorId get_administrator_id() const {
+    return credential.role == CredentialRole::kAdministrator ? credential.administrator_id : 0;
+  }
 };
 
 // Returns the identity of the process that uses a ClientConfig.

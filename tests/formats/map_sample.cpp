@@ -133,6 +133,7 @@ ClusterMap make_sample_map() {
   map.proposers = make_table(change.proposers);
   map.snapshots = make_table(change.snapshots);
   map.schedules = make_table(change.schedules);
+  map.administrators = make_table(change.administrators);
   map.volume_cuts = index_volume_cuts(map, nullptr);
   for (const BaseSliceChange& base : change.base_slices) {
     map.base_slices.push_back(std::make_shared<const BaseSlice>(base.base_slice));

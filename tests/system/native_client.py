@@ -11,7 +11,7 @@ HEADER = struct.Struct("<IHHI")
 CHECKSUMS_SIZE = 12
 HELLO, HELLO_REPLY, REFUSAL, CHALLENGE, PROOF, IO_REQUEST, IO_REPLY = 1, 2, 6, 7, 8, 16, 17
 TYPES_WITHOUT_CHECKSUMS = {HELLO, CHALLENGE, PROOF, REFUSAL}
-HOST_ROLE = 2
+ADMINISTRATOR_ROLE, HOST_ROLE = 1, 2
 READ = 1
 PING_BODY = struct.pack("<52xB43x", 5)
 SESSION_CLOSED = 5
@@ -42,14 +42,17 @@ def get_shard_address(cluster, controller_name="controller-1"):
 
 
 class NativeClient:
-    """An authenticated connection of the host whose client file is config_path."""
+    """An authenticated connection of the host or the administrator whose file is config_path."""
 
     def __init__(self, address, config_path, min_version=4, max_version=4):
         config = tomllib.loads(config_path.read_text())
         self.socket = socket.create_connection(address, TIMEOUT_SECONDS)
-        body = struct.pack("<IHHQ16x32xB3xI", max_version, 0, min_version,
-                           int(config["cluster_id"], 16), HOST_ROLE,
-                           config["key_version"]) + os.urandom(32) + config["host_name"].encode()
+        role = HOST_ROLE if config["role"] == "host" else ADMINISTRATOR_ROLE
+        body = struct.pack("<IHHQ16x32xII", max_version, 0, min_version,
+                           int(config["cluster_id"], 16),
+                           role | config.get("administrator_id", 1) << 8,
+                           config.get("key_version", 0))
+        body += os.urandom(32) + config.get("host_name", "").encode()
         secret = compute_mac(bytes.fromhex(config["key"]), b"symblock hello",
                              self.send_frame(HELLO, body))
         challenge = self.receive_frame(CHALLENGE)

@@ -45,6 +45,11 @@ COMMAND_LINES = """
     host rekey web --output {output}/new.toml
     host revoke web disk
     host delete web
+    admin create monitor --role viewer --output {output}/monitor.toml
+    admin list
+    admin token
+    admin delete monitor
+    audit list
     recover
     volume rename disk other
     volume delete other

@@ -33,7 +33,8 @@ ClusterConfig make_paths_relative(ClusterConfig config, const fs::path& director
 LocalCluster save_membership(const fs::path& directory, const ClusterConfig& config) {
   require_success(save_cluster_config(make_paths_relative(config, directory),
                                       get_cluster_file_path(directory)));
-  require_success(save_client_config(make_client_config(config), get_client_file_path(directory)));
+  require_success(
+      save_client_config(make_client_file(config, directory), get_client_file_path(directory)));
   LocalCluster cluster(directory);
   cluster.write_node_list();
   return cluster;

@@ -165,7 +165,7 @@ LocalCluster start_cluster(const fs::path& directory, const LocalSettings& setti
   ClusterStart start(cluster, is_new);
   ClusterStatus status;
   try {
-    require_success(save_client_config(make_client_config(cluster.get_config()),
+    require_success(save_client_config(make_client_file(cluster.get_config(), directory),
                                        get_client_file_path(directory)));
     status = start.wait_for_redundancy(start.start_nodes());
   } catch (const std::exception&) {

@@ -13,14 +13,31 @@ class MemoryDatabase::Client final : public MapDatabase {
   Client(MemoryDatabase& database, SimulatedReactor& reactor)
       : database_(database), reactor_(reactor.shared_from_this()) {}
 
-  void append(MapHead expected, MapHead next, ByteVector delta, AppendCallback callback) override {
+  void append(MapHead expected, MapHead next, ByteVector delta,
+              std::vector<AuditEntry> audit_entries, AppendCallback callback) override {
     const Duration upload_time = database_.options_.delay_per_appended_byte * std::ssize(delta);
     send_request(
         std::move(callback), AppendOutcome::kUnknown,
         [=, delta = std::move(delta)](MemoryDatabase& database) {
-          return database.append(expected, next, delta);
+          const AppendOutcome outcome = database.append(expected, next, delta);
+          if (outcome == AppendOutcome::kCommitted && !audit_entries.empty()) {
+            database.contents_.audit_entries[audit_entries.front().id] = audit_entries;
+          }
+          return outcome;
         },
         upload_time);
+  }
+
+  void read_audit_entries(uint64_t first_id, uint64_t end_id, AuditCallback callback) override {
+    send_request<Result<std::vector<AuditEntry>>>(
+        std::move(callback), make_timeout_error(), [=](MemoryDatabase& database) {
+          std::vector<AuditEntry> entries;
+          for (const auto& [id, batch] : database.contents_.audit_entries) {
+            if (id >= first_id && id < end_id)
+              std::ranges::copy(batch, std::back_inserter(entries));
+          }
+          return entries;
+        });
   }
 
   void read(MapVersion known_version, ReadCallback callback) override {

@@ -33,6 +33,7 @@ class MemoryDatabase {
     MapVersion snapshot_version = 0;
     std::map<MapVersion, ByteVector> deltas;
     std::map<std::string, ByteVector> node_records;
+    std::map<uint64_t, std::vector<AuditEntry>> audit_entries;  // By the first one's ID.
   };
   using CommitObserver = std::function<void(MapHead head, ByteSpan delta)>;
 

@@ -213,6 +213,38 @@ INSTANTIATE_TEST_SUITE_P(Operations, Fencing,
                          testing::Values(kFenceHost, kRevokeVolumes, kGrantVolumes, kRekeyHost,
                                          kDeleteHost));
 
+TEST(Administrators, DeletionRefusesADelayedWrite) {
+  run_on_both_transports("close_administrator_sessions", [](Scenario& scenario) {
+    AdminRequest request{
+        .operation = kCreateAdministrator, .name = "operator", .admin_role = AdminRole::kOperator};
+    const auto id = static_cast<AdministratorId>(scenario.run_admin_request(request).first_id);
+    scenario.get_host(0).set_credential(derive_administrator_credential(kNodeCredential, id));
+    scenario.restart_host(0);
+    scenario.open_volume(scenario.get_host(0), scenario.volume);
+    scenario.write(0);
+    FrameTrap& trap =
+        scenario.add_trap([home = scenario.get_home().get_host()](const Frame& frame) {
+          return match_frames(MessageType::kIoRequest, {}, home)(frame) &&
+                 !match_frames(MessageType::kIoRequest, kHostName)(frame) &&
+                 load_value<IoRequest>(frame.body.data()).operation == IoOperation::kWrite;
+        });
+    scenario.get_network().block(kHostName, scenario.get_home().get_host());
+    scenario.submit(0, kWrite);
+    scenario.wait_for_trap(trap);
+    scenario.get_host(0).get_process().set_paused(true);
+
+    PromiseChecker& checker = scenario.get_checker();
+    const size_t index = checker.begin_session_close(scenario.get_host(0).get_session_id());
+    request.operation = kDeleteAdministrator;
+    scenario.run_admin_request(request);
+    checker.end_session_close(index);
+    scenario.write(1);
+    scenario.release_trap(trap);
+    scenario.run_for(kShortDelay);
+    finish_scenario(scenario);
+  });
+}
+
 TEST(HostAccess, WriteFromBeforeARevocationIsRefusedAfterANewGrant) {
   run_on_both_transports("refuse_before_grant", [](Scenario& scenario) {
     attach_host(scenario);

@@ -99,10 +99,12 @@ TEST_F(ConfigTest, SavedFilesLoadUnchanged) {
   ASSERT_TRUE(save_cluster_config(config, get_path("saved.toml")));
   EXPECT_EQ(load_cluster_config(get_path("saved.toml")).value(), config);
 
-  ClientConfig client = make_client_config(config);
+  ClientConfig client = make_client_file(config, get_path(""));
   ASSERT_TRUE(save_client_config(client, get_path("client.toml")));
   EXPECT_NE(load_client_config(get_path("client.toml")).value().host_name, "");
   client.host_name = "database-7";
+  client.credential = derive_administrator_credential(config.credential, 7);
+  client.admin_role = AdminRole::kOperator;
   ASSERT_TRUE(save_client_config(client, get_path("client.toml")));
   EXPECT_EQ(load_client_config(get_path("client.toml")).value(), client);
 }

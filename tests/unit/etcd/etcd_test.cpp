@@ -44,6 +44,26 @@ class EtcdTest : public testing::Test {
   EtcdMapClient client{cluster};
 };
 
+TEST_F(EtcdTest, AuditEntriesCommitWithTheirVersionAndAreBounded) {
+  const auto append_entries = [&](MapVersion version, const std::vector<AuditEntry>& entries) {
+    return client.append_delta(make_head(version - 1), make_head(version), make_delta(version),
+                               entries);
+  };
+  const auto read_ids = [&](uint64_t first_id) {
+    const std::vector<AuditEntry> entries = client.read_audit_entries(first_id, UINT64_MAX).value();
+    std::vector<uint64_t> ids(entries.size());
+    std::ranges::transform(entries, ids.begin(), &AuditEntry::id);
+    return ids;
+  };
+  EXPECT_EQ(append_entries(1, {{.id = 1}, {.id = 2}}), AppendOutcome::kCommitted);
+  EXPECT_EQ(append_entries(1, {{.id = 3}}), AppendOutcome::kConflict);
+  EXPECT_THAT(read_ids(0), ElementsAre(1, 2));
+  EXPECT_EQ(append_entries(2, {{.id = 3}}), AppendOutcome::kCommitted);
+  EXPECT_THAT(read_ids(2), ElementsAre(3));
+  EXPECT_EQ(append_entries(3, {{.id = kMaxAuditEntryCount + 2}}), AppendOutcome::kCommitted);
+  EXPECT_THAT(read_ids(0), ElementsAre(3, kMaxAuditEntryCount + 2));
+}
+
 TEST_F(EtcdTest, AppendsOnlyToTheExpectedHead) {
   EXPECT_EQ(client.read_history(0).value().head, MapHead{});
   EXPECT_EQ(append_version(2), AppendOutcome::kConflict);
@@ -238,7 +258,7 @@ TEST_F(EtcdTest, DatabaseCompletesRequestsOnTheReactorUntilItIsDestroyed) {
   }
   EXPECT_THAT(history->deltas, ElementsAre(make_delta(1)));
 
-  database->append(make_head(1), make_head(2), make_delta(2),
+  database->append(make_head(1), make_head(2), make_delta(2), {},
                    [](AppendOutcome /*outcome*/) { ADD_FAILURE() << "ran after destruction"; });
   EXPECT_TRUE(client.read_history(0));
   database.reset();

@@ -1,5 +1,6 @@
 #include <gtest/gtest-spi.h>
 
+#include "map/administrators.hpp"
 #include "map/host_transitions.hpp"
 #include "unit/wire/messenger_fixture.hpp"
 
@@ -83,6 +84,43 @@ TEST_F(AuthenticationTest, KeyProvesOnlyItsOwnIdentity) {
   wait_for_close(false_node);
   EXPECT_TRUE(false_node.frames.empty());
   EXPECT_TRUE(server.messages.empty());
+}
+
+TEST_F(AuthenticationTest, AdministratorNeedsItsOwnKeyAndItsEntry) {
+  edit_map(history, [](MapEditor& editor) {
+    EXPECT_EQ(create_administrator(editor, "operator", AdminRole::kOperator, 1), 2);
+    EXPECT_EQ(create_administrator(editor, "viewer", AdminRole::kViewer, 1), 3);
+  });
+  Peer& server = start_node(1);
+  const auto make_identity = [](AdministratorId id) {
+    return Identity{.cluster_id = kClusterId,
+                    .credential = derive_administrator_credential({}, id)};
+  };
+  const auto expect_refusal = [&](const Identity& identity, int error, const char* reason) {
+    Peer& client = add_peer(identity);
+    client.messenger->connect(get_shard(1)).send(kTestMessage, 1U);
+    expect_close(client, error, reason);
+  };
+  expect_refusal(make_identity(4), EAGAIN, "is newer");
+  Identity identity = make_identity(3);
+  identity.credential.administrator_id = 1;
+  expect_refusal(identity, EACCES, "authentication failed");
+  identity.credential.role = CredentialRole::kNode;
+  expect_refusal(identity, EACCES, "authentication failed");
+  // The first administrator has issued this host's key.
+  identity = get_host_identity("first");
+  identity.credential =
+      derive_host_credential(make_identity(3).credential, "first", identity.credential.key_version);
+  expect_refusal(identity, EKEYREVOKED, "newer key");
+  EXPECT_TRUE(server.messages.empty());
+
+  ScriptedPeer& peer = start_handshake(make_identity(2));
+  wait_for_frame(peer, MessageType::kHelloReply);
+  edit_map(history,
+           [](MapEditor& editor) { EXPECT_TRUE(delete_administrator(editor, "operator")); });
+  update_peer(server);
+  wait_for_close(peer);
+  expect_refusal(make_identity(2), EKEYREVOKED, "was deleted");
 }
 
 TEST_F(AuthenticationTest, ReplayedAndReflectedProofsAreRefused) {

@@ -125,6 +125,7 @@ struct ScriptedPeer final : StreamHandler {
     const HelloRequest request{.sequence = sequence,
                                .map_hash = map.hash,
                                .role = credential.role,
+                               .administrator_id = credential.administrator_id,
                                .key_version = credential.key_version};
     ByteVector body;
     for (const ByteSpan part :

@@ -1,0 +1,33 @@
+// Administrators and the audit log. Each function throws CommandError.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "management/cluster_connection.hpp"
+#include "management/description.hpp"
+
+namespace symblock {
+
+// Returns the new administrator's client file.
+ClientConfig issue_administrator_key(ClusterConnection& connection, const std::string& name,
+                                     AdminRole role);
+// Returns the hosts whose keys it has issued, and so can still derive.
+std::vector<std::string> apply_administrator_deletion(ClusterConnection& connection,
+                                                      const std::string& name);
+// Ordered by name.
+Json::array_t describe_administrators(ClusterConnection& connection);
+
+struct AuditQuery {
+  size_t max_count = 100;
+  uint64_t end_id = UINT64_MAX;  // Only older entries.
+  // Empty ones match every entry.
+  std::string administrator_name;
+  std::string outcome;       // "done" or "refused".
+  std::string request_text;  // A substring.
+};
+
+// Returns the newest matching entries, the newest first.
+Json::array_t describe_audit_entries(ClusterConnection& connection, const AuditQuery& query);
+
+}  // namespace symblock

@@ -11,6 +11,9 @@
 namespace symblock::simulation {
 namespace {
 
+// The idle time and the probes of the product's TCP keepalive (io/sockets.cpp).
+constexpr Duration kKeepaliveTimeout = std::chrono::seconds(30);
+
 struct Segment {
   Timestamp arrival_time;
   ByteVector bytes;
@@ -380,7 +383,16 @@ void Network::enqueue_end(const SocketPointer& receiver, int error, bool loses_s
     }
   }
   // A machine without power sends no end of stream.
-  if (!receiver->peer->machine->is_powered) return;
+  if (!receiver->peer->machine->is_powered) {
+    return world_.schedule(kKeepaliveTimeout, [this, receiver] {
+      if (receiver->is_closed || receiver->has_input_end) return;
+      append_end(receiver, ETIMEDOUT);
+    });
+  }
+  append_end(receiver, error);
+}
+
+void Network::append_end(const SocketPointer& receiver, int error) {
   receiver->has_input_end = true;
   receiver->input.push_back({world_.get_time() + draw_delay(*receiver), {}, 0, error});
   schedule_delivery(receiver);

@@ -122,6 +122,7 @@ class Network {
   void request_send(const SocketPointer& sender);
   void send_output(const SocketPointer& sender);
   void enqueue_end(const SocketPointer& receiver, int error, bool loses_suffix);
+  void append_end(const SocketPointer& receiver, int error);
   void schedule_delivery(const SocketPointer& receiver);
   void deliver_input(const SocketPointer& receiver);
   void close_socket(const SocketPointer& socket);

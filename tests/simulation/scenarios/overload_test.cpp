@@ -235,5 +235,65 @@ TEST(Overload, BulkWriterLeavesCacheSpaceForSmallWrites) {
             "script: expected free cache space");
 }
 
+// A home sends up to the window that an empty mirror has granted. The mirror fills meanwhile.
+TEST(Overload, FullMirrorRefusesDelayedRecordsAndGetsThemAgain) {
+  const auto script = [](Scenario& scenario) {
+    const uint64_t block_count = scenario.get_environment().options.get_max_write_block_count();
+    SimulatedNode& home = scenario.get_home();
+    SimulatedNode& mirror = scenario.get_mirror();
+    const auto fill_cache = [&](const SimulatedNode& node, size_t host_index) {
+      for (uint64_t block = 0, write_count = 0; write_count < 10; block += kBlocksPerExtent) {
+        const Slice slice = scenario.get_slice(block);
+        // The mirror's own writes must not need the home's cache.
+        if (&scenario.get_node(slice.home->shard) != &node ||
+            (&node == &home ? &scenario.get_node(slice.mirror->shard) != &mirror
+                            : &scenario.get_node(slice.mirror->shard) == &home)) {
+          continue;
+        }
+        scenario.submit(host_index, RequestType::kWrite, block, block_count);
+        ++write_count;
+      }
+      scenario.run_for(kShortDelay);
+    };
+    scenario.write(0);
+    scenario.add_trap(match_frames(MessageType::kPoolWrite));
+    FrameTrap& records = scenario.add_trap(
+        match_frames(MessageType::kMirrorRecord, home.get_host(), mirror.get_host()));
+    fill_cache(home, 0);
+    fill_cache(mirror, 1);
+    scenario.release_trap(records);
+    scenario.wait_for_probe("mirror.cache_overflow");
+    scenario.finish_scenario();
+  };
+  ClusterOptions options = make_scenario_options();
+  options.control.base_slice_count = 32;
+  run_scenario({}, script, options);
+}
+
+// The rest of the frame never arrives, and neither does the end of the connection.
+TEST(Overload, KeepaliveFreesTheMemoryOfAHostThatLostPower) {
+  const auto script = [](Scenario& scenario) {
+    const auto has_admitted_memory = [&] {
+      return scenario.get_home(0).get_metrics().front().admitted_bytes != 0;
+    };
+    scenario.write(0, 0);
+    SimulatedHost& host = scenario.get_host(0);
+    FrameTrap& trap = scenario.add_trap([&](const Frame& frame) {
+      return match_frames(MessageType::kIoRequest, host.get_name())(frame) &&
+             frame.body.size() > 12 * kBlockSize;
+    });
+    scenario.submit(0, RequestType::kWrite, 0, 12);
+    scenario.wait_for_trap(trap);
+    scenario.run_for(1ms);
+    scenario.release_trap(trap);
+    host.get_process().cut_power();
+    host.kill();
+    scenario.run_for(10 * kFailureTimeout);
+    Scenario::require(has_admitted_memory(), "memory for the unfinished frame");
+    scenario.poll_until("the memory is free", std::not_fn(has_admitted_memory));
+  };
+  run_scenario({}, script);
+}
+
 }  // namespace
 }  // namespace symblock::simulation

@@ -57,8 +57,7 @@ TEST(Random, FormerlyFailingSeedsKeepThePromises) {
 }
 
 // Each of these runs in at least 2% of the seeds (`simulate --probes`), so about 100 seeds reach
-// them all. A rarer branch needs a scripted scenario instead. The exception is
-// mirror.cache_overflow, with 0.3%, so the range starts at a seed that reaches it.
+// them all. A rarer branch needs a scripted scenario instead.
 TEST(Random, ReachesTheRareBranches) {
   std::set<std::string> missing_probes{"balancer.drain_without_target",
                                        "balancer.merge_requested",
@@ -107,7 +106,6 @@ TEST(Random, ReachesTheRareBranches) {
                                        "map.slices_merged",
                                        "map.snapshot_fallback",
                                        "messenger.damaged_frame",
-                                       "mirror.cache_overflow",
                                        "mirror.log_truncated",
                                        "mirror.stale_message",
                                        "pool.collect_segment",
@@ -137,7 +135,7 @@ TEST(Random, ReachesTheRareBranches) {
                                        "simulation.pool_loss",
                                        "simulation.pool_loss_accepted"};
   // In batches, because a job of a long range runs many seeds before it reports one.
-  for (uint64_t first_seed = 1376; first_seed < 3376 && !missing_probes.empty();
+  for (uint64_t first_seed = 1001; first_seed < 3001 && !missing_probes.empty();
        first_seed += kSeedsPerBatch) {
     run_seeds({.first = {.seed = first_seed}, .seed_count = kSeedsPerBatch, .job_count = 2},
               [&](uint64_t seed, const SeedResult& result) {

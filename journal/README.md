@@ -194,6 +194,7 @@
 - [A snapshot's blocks in the caches, their reads and their space](snapshot-blocks.md)
 - [Stalled disks](stalled-disks.md)
 - [Three pool replicas](three-replicas.md)
+- [Interim homes: serving without an absent controller](interim-homes.md)
 - [Two in-sync replicas differed after a load](write-added-during-a-load.md)
 
 ## Pool space

@@ -33,6 +33,10 @@ A review found that `CopyThatExceedsThePoolServesNoReplacedBlock` threw at its f
 It now adds pool nodes, checks the history, and reports the wait last. Two system tests accepted any error as their
 known issue, and now require the old data or the timeout.
 
+Snapshots had widened two excuses for `ENOSPC`. Any snapshot of any volume, even a deleted one, made every earlier block count as unallocated, and any partial trim beside a snapshot passed.
+Now a block counts only if its newest write may be in a snapshot that its own volume had during the request, and a trim only for its edge blocks. In a full file system, every FUA trim passed,
+and now only one that may have been a repetition.
+
 ## What is still excused
 
 `docs/testing.md` has the whole list.

@@ -56,8 +56,7 @@ The history checker did not notice the revived write, because an unacknowledged 
 
 ## What is left
 
-- An absent machine that also has a controller still needs `controller remove --accept-data-loss` after a power failure, because nothing shows that its cache is gone.
-  With one of three controllers absent, 85 of 128 slices waited, although the pool had rebuilt itself.
+- An absent machine that also had a controller needed `controller remove --accept-data-loss` after a power failure. [Interim homes](interim-homes.md) have ended that for volumes without cached writes.
 - Two replicas that have confirmed are like a cluster of two. If a power failure follows before the third is back in sync, an absent one of the two blocks its slices.
 - A power failure with both an absent machine and a destroyed or old disk waits, because the last disk is unverified.
 - Two unrecorded rollbacks beside an absent machine return old data, like two such rollbacks with two replicas.
@@ -66,7 +65,9 @@ The history checker did not notice the revived write, because an unacknowledged 
 ## Seeds
 
 Before the two fixes below, 1,900 seeds ran with three replicas: 1,300 from the ordinary range, 300 with snapshots, and 100 each with single faults, shutdowns and a prefilled pool. Three failed.
-Seed 9000000010 ends with admitted memory on a controller shard, like the [open failure](seed-failures.md#22400-seeds-of-040) 43000725. It was not traced.
+Seed 9000000010 ends with admitted memory on a controller shard, like the [open failure](seed-failures.md#22400-seeds-of-040) 43000725. That seed no longer fails, but 9000100568 failed in the same way, and was traced.
+A host lost power in the middle of an 18 KiB write, whose memory is admitted at its header. The product's TCP keepalive ends such a connection after 30 s, and the simulated
+network had none. It now has. Test: `Overload.KeepaliveFreesTheMemoryOfAHostThatLostPower`.
 
 Seed 8000002189 declared a false loss. While three were complete, a destroyed replacement had counted as one of them. It no longer counts. A shutdown's marker in that state
 therefore stands for one replica only. Test: `PoolPlacement.DestroyedReplacementOfThreeCompleteReplicasDoesNotCount`.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "balancer/partner_ring.hpp"
+#include "map/interim_homes.hpp"
 #include "map/slice_transitions.hpp"
 
 namespace symblock {
@@ -121,6 +122,19 @@ void SliceLayout::set_home(RoutingKey first_key, ShardId shard) {
   edit_counted_slice(first_key, [&](Slice& slice) {
     SYMBLOCK_CHECK(!slice.may_be_dirty && !slice.syncing);
     slice.home = CacheCopy{.shard = shard, .since_epoch = slice.epoch};
+  });
+}
+
+void SliceLayout::set_clean_home(RoutingKey first_key, ShardId shard) {
+  edit_counted_slice(first_key, reset_to_clean);
+  set_home(first_key, shard);
+}
+
+void SliceLayout::set_interim_home(RoutingKey first_key, ShardId shard) {
+  edit_counted_slice(first_key, [&](Slice& slice) {
+    SYMBLOCK_CHECK(slice.may_be_dirty && !has_complete_home(slice));
+    slice.home = CacheCopy{.shard = shard, .since_epoch = slice.epoch};
+    if (slice.interim_version == 0) slice.interim_version = slice.epoch;
   });
 }
 

@@ -51,6 +51,9 @@ class SliceLayout {
   void set_home(RoutingKey first_key, ShardId shard);
   // Makes the retained copy on `shard` the home of a slice that has none.
   void set_recovering_home(RoutingKey first_key, ShardId shard);
+  // These two are for a slice that awaits an absent copy. The first drops that copy.
+  void set_clean_home(RoutingKey first_key, ShardId shard);
+  void set_interim_home(RoutingKey first_key, ShardId shard);
   void add_syncing(RoutingKey first_key, ShardId shard);
 
  private:

@@ -39,7 +39,8 @@ void FenceTracker::add_reports(const ClusterMap& map, const std::vector<NodeMetr
     if (!report.is_ahead_of_reply) home_versions[report.node] = report.fenced_map_version;
     reported_writes_.insert(report.revoked_writes.begin(), report.revoked_writes.end());
   }
-  MapVersion version = barrier_.add_reports(map, home_versions);
+  // The writes in an absent copy take effect before any request is served for their blocks.
+  MapVersion version = barrier_.add_reports(map, home_versions, InterimHomes::kCounted);
   for (const Node* node : map.list_up_nodes(NodeRole::kController)) {
     version = std::min(version, node_versions[node->id]);
   }

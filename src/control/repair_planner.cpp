@@ -6,6 +6,7 @@
 
 #include "balancer/balancer.hpp"
 #include "base/test_hooks.hpp"
+#include "map/interim_homes.hpp"
 #include "map/move_transitions.hpp"
 #include "map/pool_placement.hpp"
 #include "map/rollback.hpp"
@@ -90,6 +91,28 @@ void start_recovery(SliceLayout& layout, const Slice& slice, const CacheCopy& co
   editor.edit_slice(key).loss_version = editor.get_map().version;
 }
 
+// A slice whose absent copy no volume needs becomes clean instead.
+void assign_interim_homes(SliceLayout& layout) {
+  MapEditor& editor = layout.get_editor();
+  const ClusterMap& map = editor.get_map();
+  const std::vector<RoutingKey> keys =
+      editor.select_slices([&](const Slice& slice) { return awaits_absent_copy(map, slice); });
+  if (keys.empty()) return;
+  const MapVersion marked_version = get_oldest_marked_version(map);
+  for (const RoutingKey key : keys) {
+    const Slice& slice = map.get_slice(key);
+    const ShardUsage& target = *layout.choose_home();
+    if ((slice.interim_version != 0 ? slice.interim_version : map.version) <= marked_version) {
+      record_probe("control.absent_copy_dropped");
+      layout.set_clean_home(key, target.id);
+    } else if (!slice.home ||
+               (map.find_node(slice.home->shard.node)->is_draining && !target.node->is_draining)) {
+      record_probe("control.interim_home");
+      layout.set_interim_home(key, target.id);
+    }
+  }
+}
+
 void assign_homes(SliceLayout& layout, const PlanningConditions& conditions) {
   MapEditor& editor = layout.get_editor();
   const ClusterMap& map = editor.get_map();
@@ -103,12 +126,15 @@ void assign_homes(SliceLayout& layout, const PlanningConditions& conditions) {
       start_recovery(layout, slice, *copy);
     }
   }
+  if (!conditions.has_recent_admission && is_rule_enabled("control.assign_interim_homes")) {
+    assign_interim_homes(layout);
+  }
 }
 
 void assign_mirrors(SliceLayout& layout) {
   MapEditor& editor = layout.get_editor();
   const auto needs_mirror = [](const Slice& slice) {
-    return slice.home && !slice.is_recovering && !slice.mirror && !slice.syncing;
+    return has_complete_home(slice) && !slice.is_recovering && !slice.mirror && !slice.syncing;
   };
   for (const RoutingKey key : editor.select_slices(needs_mirror)) {
     const ShardUsage* target = layout.choose_mirror(editor.get_map().get_slice(key));

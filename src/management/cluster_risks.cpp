@@ -98,10 +98,16 @@ void add_offline_risks(const ClusterStatus& status, const CopyHolders& holders, 
                     "'symblock recover'.",
                     summary.lost_count, format_name_list(volume_names)));
   }
-  if (summary.without_home_count > 0) {
+  if (summary.interim_count > 0) {
+    risks.add_risk(Health::kOffline,
+                   fmt::format("{} slices serve only the volumes that had no writes in the caches, "
+                               "such as write-through ones.",
+                               summary.interim_count));
+  }
+  if (summary.without_home_count > summary.interim_count) {
     add_slice_risk(*status.map, Health::kOffline,
                    fmt::format("{} slices are offline until a controller has recovered them.",
-                               summary.without_home_count),
+                               summary.without_home_count - summary.interim_count),
                    "Recovering", holders.recovering_homes, risks);
   }
   if (summary.pool_offline_count > 0) {

@@ -10,6 +10,7 @@
 #include "map/affected_ranges.hpp"
 #include "map/attachments.hpp"
 #include "map/data_loss.hpp"
+#include "map/interim_homes.hpp"
 #include "map/map_health.hpp"
 #include "map/pool_replicas.hpp"
 
@@ -179,7 +180,7 @@ size_t count_undecided_slices(const ClusterMap& map) {
   for (const auto& base : map.base_slices) {
     const bool has_replica = count_pool_replicas(*base, ReplicaState::kInSync) != 0;
     for (const Slice& slice : base->slices) {
-      count += !has_replica || (slice.may_be_dirty && !slice.home);
+      count += !has_replica || (slice.may_be_dirty && !has_complete_home(slice));
     }
   }
   return count;

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "map/data_loss.hpp"
+#include "map/interim_homes.hpp"
 #include "map/pool_replicas.hpp"
 
 namespace symblock {
@@ -62,8 +63,9 @@ std::vector<AffectedRange> list_affected_ranges(const ClusterMap& map, const Vol
     if (is_range_lost(get_range_losses(base, slice), get_ignored_losses(volume))) {
       return RangeState::kLostInCaches;
     }
-    const bool is_served =
-        slice.home && !slice.is_recovering && count_pool_replicas(base, ReplicaState::kInSync) != 0;
+    const bool is_served = slice.home && !slice.is_recovering &&
+                           !needs_retained_copy(slice.interim_version, volume) &&
+                           count_pool_replicas(base, ReplicaState::kInSync) != 0;
     return is_served ? RangeState::kOnline : RangeState::kWaiting;
   };
   return collect_ranges(map, volume.id, volume.size, kMaxExaminedSize, max_count, get_state);

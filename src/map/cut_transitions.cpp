@@ -3,6 +3,7 @@
 #include "base/hash.hpp"
 #include "base/test_hooks.hpp"
 #include "map/data_loss.hpp"
+#include "map/interim_homes.hpp"
 #include "map/snapshot_table.hpp"
 #include "map/snapshot_transitions.hpp"
 
@@ -80,7 +81,9 @@ std::vector<const Snapshot*> list_cut_snapshots(const ClusterMap& map) {
 }
 
 bool can_begin_cut(const ClusterMap& map) {
-  const auto is_offline = [](const Slice& slice) { return !slice.home || slice.is_recovering; };
+  const auto is_offline = [](const Slice& slice) {
+    return !has_complete_home(slice) || slice.is_recovering;
+  };
   return !std::ranges::all_of(std::views::values(*map.snapshots), is_closed) &&
          list_cut_snapshots(map).empty() && std::ranges::none_of(map.get_slices(), is_offline);
 }

@@ -56,8 +56,9 @@ constexpr bool is_pool_data_lost(const BaseSlice& base, const Volume& volume) {
 
 // Whether caches may have been destroyed whose loss is not declared yet.
 inline bool is_loss_undecided(const ClusterMap& map) {
-  return std::ranges::any_of(map.get_slices(),
-                             [](const Slice& slice) { return slice.may_be_dirty && !slice.home; });
+  return std::ranges::any_of(map.get_slices(), [](const Slice& slice) {
+    return slice.may_be_dirty && (!slice.home || slice.interim_version != 0);
+  });
 }
 
 // Whether any range of `volume` is lost. Takes constant time.

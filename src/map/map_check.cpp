@@ -8,6 +8,7 @@
 #include <cerrno>
 #include <set>
 
+#include "map/interim_homes.hpp"
 #include "map/pool_placement.hpp"
 #include "map/slice_transitions.hpp"
 #include "map/snapshot_table.hpp"
@@ -86,6 +87,12 @@ const char* find_placement_defect(const ClusterMap& map, const Slice& slice) {
   if (slice.mirror && !slice.retained.empty()) return "it has a mirror and retained copies";
   if (!slice.may_be_dirty && (slice.mirror || slice.is_recovering || !slice.retained.empty())) {
     return "it is clean but has a mirror, a recovering home or retained copies";
+  }
+  if (slice.interim_version != 0 && (!slice.may_be_dirty || slice.mirror || slice.syncing)) {
+    return "it has an interim_version, but is clean or has a mirror";
+  }
+  if (has_interim_home(slice) && !awaits_absent_copy(map, slice)) {
+    return "it has an interim home, but awaits no absent copy";
   }
   if (!slice.home && slice.is_recovering) return "it is recovering and has no home";
   if (slice.home && has_copy_if(slice, [](const auto& copy) { return copy.shared_version != 0; })) {

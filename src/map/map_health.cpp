@@ -4,6 +4,7 @@
 #include <set>
 
 #include "map/data_loss.hpp"
+#include "map/interim_homes.hpp"
 #include "map/pool_replicas.hpp"
 
 namespace symblock {
@@ -13,7 +14,9 @@ size_t count_serving_replicas(const BaseSlice& base) {
   return count_pool_replicas(base, ReplicaState::kInSync);
 }
 
-bool has_serving_home(const Slice& slice) { return slice.home && !slice.is_recovering; }
+bool has_serving_home(const Slice& slice) {
+  return has_complete_home(slice) && !slice.is_recovering;
+}
 
 std::vector<NodeId> list_awaited_nodes(const ClusterMap& map) {
   std::set<NodeId> nodes;
@@ -25,7 +28,8 @@ std::vector<NodeId> list_awaited_nodes(const ClusterMap& map) {
     }
     for (const Slice& slice : base->slices) {
       for (const CacheCopy& copy : slice.retained) {
-        if (!slice.home && !map.is_node_up(copy.shard.node)) nodes.insert(copy.shard.node);
+        if (!has_complete_home(slice) && !map.is_node_up(copy.shard.node))
+          nodes.insert(copy.shard.node);
       }
     }
   }
@@ -60,6 +64,7 @@ HealthSummary summarize_health(const ClusterMap& map) {
       summary.unmirrored_count += has_serving_home(slice) && !slice.mirror;
       summary.pool_degraded_count += replica_count != 0 && !is_fully_redundant(map, *base);
       summary.without_home_count += !has_serving_home(slice);
+      summary.interim_count += has_interim_home(slice);
       summary.pool_offline_count += replica_count == 0;
       summary.lost_count += is_range_lost(get_range_losses(*base, slice), ignored_by_all);
     }

@@ -23,6 +23,7 @@ struct HealthSummary {
   uint32_t unmirrored_count = 0;     // Degraded: served in write-through, without a mirror.
   uint32_t pool_degraded_count = 0;  // Degraded: too few pool replicas are in sync.
   uint32_t without_home_count = 0;   // Offline: without a home, or with a recovering one.
+  uint32_t interim_count = 0;        // Those of them that an interim home serves in part.
   uint32_t pool_offline_count = 0;   // Offline: no pool replica is in sync.
   uint32_t lost_count = 0;           // Offline for lost_volumes.
   // Volumes that fail with EIO in some range until the loss is accepted.

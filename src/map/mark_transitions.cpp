@@ -5,6 +5,7 @@
 #include "base/test_hooks.hpp"
 #include "map/catalog_transitions.hpp"
 #include "map/data_loss.hpp"
+#include "map/interim_homes.hpp"
 #include "map/map_check.hpp"
 
 namespace symblock {
@@ -56,7 +57,12 @@ void finish_clearing_marks(MapEditor& editor, MapVersion stored_version) {
       volumes.push_back(change_mark(volume, DirtyMark::kClear, map.version));
     }
   }
+  if (volumes.empty()) return;
   for (const Volume& volume : volumes) editor.put_volume(volume);
+  // An interim home has not loaded these volumes' locks and intents.
+  for (const RoutingKey key : editor.select_slices(has_interim_home)) {
+    remove_interim_home(editor, key);
+  }
 }
 
 Result<void> set_volume_policy(MapEditor& editor, std::span<const std::string> names,

@@ -7,6 +7,7 @@
 #include "map/catalog_transitions.hpp"
 #include "map/drain_transitions.hpp"
 #include "map/failure_domains.hpp"
+#include "map/interim_homes.hpp"
 #include "map/map_check.hpp"
 #include "map/nvme_transitions.hpp"
 #include "map/pool_placement.hpp"
@@ -39,6 +40,7 @@ void evict_cached_copy(MapEditor& editor, RoutingKey first_key, NodeId id) {
     return;
   }
 
+  if (has_interim_home(current)) return remove_interim_home(editor, first_key);
   Slice& slice = editor.edit_slice(first_key);
   if (is_on_node(slice.home, id)) {
     retain_copy(slice, slice.home);
@@ -190,6 +192,7 @@ Result<void> admit_node(MapEditor& editor, Node node, const StorageEvidence& evi
     if (is_earlier_final_state) drop_retained_copies(editor, node.id, evidence.exit_map_version);
     // Reports are refused while a node is down, and a new epoch makes its shards repeat them.
     for (const RoutingKey key : select_slices_on_node(editor, node.id)) {
+      remove_interim_home(editor, key);
       if (!map.get_slice(key).home) editor.edit_slice(key);
       resync_retained_copy(editor, key, node);
     }

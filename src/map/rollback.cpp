@@ -5,6 +5,7 @@
 
 #include "base/test_hooks.hpp"
 #include "map/data_loss.hpp"
+#include "map/interim_homes.hpp"
 
 namespace symblock {
 namespace {
@@ -72,6 +73,11 @@ bool is_copy_current(const ClusterMap& map, const Slice& slice, const CacheCopy&
 }
 
 bool may_store_record(const ClusterMap& map, const Slice& slice, const BlockAddress& address) {
+  if (slice.is_recovering && slice.interim_version != 0 &&
+      is_rule_enabled("pool.filter_records_after_interim_home")) {
+    const Volume* volume = map.find_volume(address.volume_id);
+    if (volume == nullptr || !needs_retained_copy(slice.interim_version, *volume)) return false;
+  }
   if (!slice.is_recovering || !is_copy_older_than_loss(slice, *slice.home) ||
       !is_rule_enabled("pool.filter_distrusted_records")) {
     return true;

@@ -49,6 +49,7 @@ constexpr bool is_copy_older_than_loss(const Slice& slice, const CacheCopy& copy
 // Whether the pool takes a record for `address` from the home of `slice`. From a distrusted copy it
 // takes only the data of the volumes that the loss affects, of which it keeps the newer versions.
 // Locks and intents may belong to writes that finished long ago, and would replace newer data.
+// From the copy that follows an interim home it takes only the volumes that have waited for it.
 bool may_store_record(const ClusterMap& map, const Slice& slice, const BlockAddress& address);
 
 }  // namespace symblock

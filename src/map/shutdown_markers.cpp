@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/test_hooks.hpp"
+#include "map/interim_homes.hpp"
 #include "map/pool_replicas.hpp"
 
 namespace symblock {
@@ -56,8 +57,7 @@ void record_single_replica(MapEditor& editor, size_t base_index) {
 
 void resolve_slice(MapEditor& editor, const MarkerReport& report) {
   Slice& slice = editor.edit_slice(report.first_key);
-  slice.may_be_dirty = slice.has_pre_loss_copies = false;
-  slice.retained.clear();
+  reset_to_clean(slice);
   const size_t base_index = editor.get_map().get_base_index(report.first_key);
   // A shutdown destages without a confirmation, so one of the three may lack the marked blocks.
   if (editor.get_map().base_slices[base_index]->has_three_complete_replicas &&
@@ -85,7 +85,6 @@ Transition make_marker_report_transition(MapVersion map_version,
       if (std::max(slice.epoch, map.get_base_slice(report.first_key).pool_epoch) > map_version) {
         continue;
       }
-      SYMBLOCK_CHECK(!slice.home && slice.may_be_dirty);
       resolve_slice(editor, report);
       has_edited = true;
     }
@@ -118,7 +117,7 @@ Transition plan_marker_report(
     const PoolReplica* replica = find_pool_replica(*map.base_slices[index], shard);
     if (replica == nullptr || replica->state != ReplicaState::kInSync) continue;
     for (const Slice& slice : map.base_slices[index]->slices) {
-      if (slice.home || !slice.may_be_dirty || may_have_serving_pair(slice)) continue;
+      if (has_complete_home(slice) || !slice.may_be_dirty || may_have_serving_pair(slice)) continue;
       ShutdownMarkers markers = get_markers(static_cast<uint32_t>(index));
       // A retained copy stays the second copy of blocks that only one replica took.
       if (slice.retained.empty() || is_slice_covered(slice, markers, kMinPoolReplicaCount)) {

@@ -7,6 +7,7 @@
 #include "base/test_hooks.hpp"
 #include "map/attachments.hpp"
 #include "map/drain_transitions.hpp"
+#include "map/interim_homes.hpp"
 #include "map/node_transitions.hpp"
 #include "map/pool_replicas.hpp"
 
@@ -53,7 +54,7 @@ ShutdownStep plan_controller_step(const ClusterMap& map, const Node& node) {
                             ShutdownAction::kEvict);
   }
   const auto is_only_copy = [&](const Slice& slice) {
-    return slice.may_be_dirty && !slice.mirror &&
+    return slice.may_be_dirty && !slice.mirror && !has_interim_home(slice) &&
            (slice.home ? slice.home->shard.node == node.id : has_copy_on_node(slice, node.id));
   };
   return wait_or_continue(count_slices(map, is_only_copy), "slices to be mirrored or destaged",
@@ -108,9 +109,10 @@ ShutdownStep plan_shutdown_step(const ClusterMap& map, const Node& node) {
         count_slices(map, [&](const Slice& slice) { return has_copy_on_node(slice, node.id); }),
         "slices to be mirrored or destaged", ShutdownAction::kExit);
     step.needs_admission =
-        std::ranges::any_of(
-            map.get_slices(),
-            [&](const Slice& slice) { return !slice.home && has_copy_on_node(slice, node.id); }) &&
+        std::ranges::any_of(map.get_slices(),
+                            [&](const Slice& slice) {
+                              return !has_complete_home(slice) && has_copy_on_node(slice, node.id);
+                            }) &&
         is_rule_enabled("map.shutdown_readmits_evicted");
     return step;
   }

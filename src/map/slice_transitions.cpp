@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/test_hooks.hpp"
+#include "map/interim_homes.hpp"
 #include "map/rollback.hpp"
 
 namespace symblock {
@@ -25,7 +26,7 @@ void drop_retained_copies(Slice& slice) {
 }
 
 bool can_mirror_slice(const ClusterMap& map, const Slice& slice, const Node& node) {
-  return !map.settings.is_stopping && slice.home && !slice.is_recovering &&
+  return !map.settings.is_stopping && has_complete_home(slice) && !slice.is_recovering &&
          node.role == NodeRole::kController && node.is_up &&
          node.failure_domain != map.find_node(slice.home->shard.node)->failure_domain;
 }
@@ -54,11 +55,12 @@ Transition make_in_sync_transition(RoutingKey first_key, MapVersion epoch) {
 Transition make_clean_transition(RoutingKey first_key, MapVersion epoch) {
   return [=](MapEditor& editor) -> Result<void> {
     const Slice& current = editor.get_map().get_slice(first_key);
-    if (!is_current(current, first_key, epoch) || !current.home || current.mirror) {
+    if (!is_current(current, first_key, epoch) || !has_complete_home(current) || current.mirror) {
       return make_stale_error(first_key);
     }
     Slice& slice = editor.edit_slice(first_key);
     slice.may_be_dirty = false;
+    slice.interim_version = 0;
     drop_retained_copies(slice);
     if (std::exchange(slice.is_recovering, false)) slice.home->since_epoch = slice.epoch;
     return {};
@@ -176,6 +178,7 @@ void remove_mirrors(Slice& slice) {
 }
 
 void drop_retained_copy(MapEditor& editor, RoutingKey first_key, NodeId node) {
+  remove_interim_home(editor, first_key);
   Slice& slice = editor.edit_slice(first_key);
   std::erase_if(slice.retained, [&](const CacheCopy& copy) { return copy.shard.node == node; });
   if (slice.retained.empty()) slice.has_pre_loss_copies = false;

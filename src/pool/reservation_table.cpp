@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/test_hooks.hpp"
+#include "map/interim_homes.hpp"
 #include "pool/shard_context.hpp"
 
 namespace symblock::pool {
@@ -180,7 +181,7 @@ void ReservationTable::update_unreported_count() {
     const BaseSlice& base = context_.get_base(index);
     bool is_reported = true;
     for (const Slice& slice : base.slices) {
-      if (slice.home) {
+      if (has_complete_home(slice)) {
         const auto entry = reservations_.find(slice.home->shard);
         if (entry != reservations_.end() &&
             entry->second.map_version >= std::max(slice.epoch, base.pool_epoch)) {
@@ -189,7 +190,7 @@ void ReservationTable::update_unreported_count() {
       } else if (slice.retained.empty()) {
         continue;
       }
-      holders.insert(slice.home ? slice.home->shard : slice.retained.back().shard);
+      holders.insert(has_complete_home(slice) ? slice.home->shard : slice.retained.back().shard);
       is_reported = false;
     }
     return is_reported;
@@ -240,7 +241,8 @@ void ReservationTable::handle_tick() {
   // after those slices last changed has none of them.
   MapVersion offline_epoch = 0;
   for (const Slice& slice : context_.get_map().get_slices()) {
-    if (!slice.home && slice.may_be_dirty) offline_epoch = std::max(offline_epoch, slice.epoch);
+    if (!has_complete_home(slice) && slice.may_be_dirty)
+      offline_epoch = std::max(offline_epoch, slice.epoch);
   }
   orphaned_counts_.erase(orphaned_counts_.lower_bound(offline_epoch), orphaned_counts_.end());
   uint64_t block_count = 0;

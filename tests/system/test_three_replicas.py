@@ -43,24 +43,34 @@ def test_two_disks_are_destroyed_under_load_with_flushes(start_cluster, pool_nod
     assert_contents(cluster, "disk", data)
 
 
-@pytest.mark.parametrize("has_controller", [False, True])
-def test_one_machine_does_not_start_after_a_power_failure(start_cluster, has_controller):
+@pytest.mark.parametrize("has_dirty_volume", [False, True])
+def test_one_machine_does_not_start_after_a_power_failure(start_cluster, has_dirty_volume):
     cluster = start_cluster(pool_nodes=4, pool_replicas=3)
     data = create_filled_volume(cluster, "disk", policy="write-through")
+    if has_dirty_volume:
+        create_filled_volume(cluster, "dirty")
     cluster.kill_nodes(*cluster.get_node_names())
     for name in cluster.get_node_names("controller"):
         cluster.erase_storage(name)
     for name in cluster.get_node_names():
-        if name != "pool-1" and not (has_controller and name == "controller-1"):
+        if name not in ("pool-1", "controller-1"):
             cluster.start_node(name)
     cluster.wait_for_state("pool-1", "down")
     wait_until(lambda: cluster.get_status()["slices"]["pool_offline"] == 0, "the pool's merges")
-    if has_controller:
-        # Nothing shows that its cache is gone.
-        cluster.wait_for_state("controller-1", "down")
-        cluster.run_command("controller", "remove", "controller-1", "--accept-data-loss")
-    cluster.wait_for_health()
+    if not has_dirty_volume:
+        cluster.wait_for_health()
     assert_contents(cluster, "disk", data)
+    disk = open_disk(cluster, "disk")
+    disk.write(data[::-1])
+    disk.handle.flush()
+    if has_dirty_volume:
+        status = cluster.get_status()
+        assert status["health"] == "offline"
+        assert "serve only the volumes that had no writes in the caches" in str(status["risks"])
+        cluster.run_command("controller", "remove", "controller-1", "--accept-data-loss")
+        cluster.run_command("recover", "dirty", "--accept-data-loss")
+        cluster.wait_for_health()
+    assert_contents(cluster, "disk", data[::-1])
 
 
 def test_the_replica_count_changes_under_load(start_cluster):

@@ -5,6 +5,7 @@
 #include "base/test_hooks.hpp"
 #include "controller/home/slice_home.hpp"
 #include "controller/shard_context.hpp"
+#include "map/interim_homes.hpp"
 #include "map/pool_replicas.hpp"
 
 namespace symblock {
@@ -84,6 +85,8 @@ void DurableWriter::release_tombstones() {
 
 WriteVersion DurableWriter::get_version_floor() const {
   if (!home_.is_active()) return 0;
+  // The absent copy's dirty blocks are older than this home's records.
+  if (has_interim_home(home_.slice) && is_rule_enabled("no_floor_from_interim_home")) return 0;
   if (!is_rule_enabled("floor_below_dirty_blocks")) return home_.cache.get_commit_version();
   WriteVersion floor = home_.cache.get_clean_version();
   // An idle slice must not hold back the floor that it shares with others.

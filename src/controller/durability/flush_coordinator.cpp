@@ -9,6 +9,7 @@
 #include "controller/intent/range_pieces.hpp"
 #include "controller/shard_context.hpp"
 #include "map/data_loss.hpp"
+#include "map/interim_homes.hpp"
 #include "map/write_damage.hpp"
 #include "wire/flush_listing.hpp"
 
@@ -21,6 +22,13 @@ constexpr uint16_t kValidFlushFlags =
 KeyRanges get_first_block_range(VolumeId volume_id) {
   const RoutingKey key = get_routing_key(volume_id, 0);
   return {{key, key}};
+}
+
+// Whether an interim home of `plan` cannot answer for the volume.
+bool is_withheld(VolumeId volume_id, const FlushPlan& plan) {
+  if (plan.interim_version == 0 || !is_rule_enabled("flush_awaits_absent_copy")) return false;
+  const Volume* volume = plan.map->find_volume(volume_id);
+  return volume != nullptr && needs_retained_copy(plan.interim_version, *volume);
 }
 
 }  // namespace
@@ -195,7 +203,8 @@ void FlushCoordinator::advance_flush(uint64_t tag) {
   PendingFlush& flush = flushes_.at(tag);
   if (context_.admission.is_connected(flush.request.reply)) {
     if (std::exchange(flush.awaits_map, false)) return blocked_tags_.push_back(tag);
-    FlushPlanPointer plan = std::exchange(flush.has_missing_reply, false)
+    const bool was_withheld = is_withheld(flush.request.volume_id, *flush.plan);
+    FlushPlanPointer plan = std::exchange(flush.has_missing_reply, false) || was_withheld
                                 ? planner_.plan_repetition(flush.plan)
                                 : planner_.plan_remainder(flush.plan);
     if ((flush.action == FlushAction::kConfirm && !is_battery_backed(flush.request)) ||
@@ -206,9 +215,12 @@ void FlushCoordinator::advance_flush(uint64_t tag) {
       plan = planner_.plan_all_ranges(/*needs_witnesses=*/true);
     }
     // A battery-backed flush asks only one home, and a slice without one may have lost both caches.
-    const bool awaits_offline_slice =
-        !plan && flush.action == FlushAction::kConfirm &&
-        !planner_.plan_all_ranges(/*needs_witnesses=*/false)->blocked_ranges.empty();
+    bool awaits_offline_slice = was_withheld && plan->map == flush.plan->map;
+    if (!plan && flush.action == FlushAction::kConfirm) {
+      const FlushPlanPointer full_plan = planner_.plan_all_ranges(/*needs_witnesses=*/false);
+      awaits_offline_slice =
+          !full_plan->blocked_ranges.empty() || is_withheld(flush.request.volume_id, *full_plan);
+    }
     if ((plan || awaits_offline_slice) && check_flush(flush.request) == IoStatus::kOk) {
       if (awaits_offline_slice) return blocked_tags_.push_back(tag);
       if (plan->map != flush.plan->map) record_probe("controller.flush_across_map_versions");

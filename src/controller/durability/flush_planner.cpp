@@ -8,6 +8,7 @@
 #include <iterator>
 
 #include "base/test_hooks.hpp"
+#include "map/interim_homes.hpp"
 #include "map/pool_placement.hpp"
 #include "map/pool_replicas.hpp"
 #include "wire/flush_listing.hpp"
@@ -106,6 +107,9 @@ FlushPlanPointer FlushPlanner::plan_ranges(KeyRanges ranges, bool needs_witnesse
          list_witnesses(*map_, slice, slice_witnesses)) &&
         std::ranges::all_of(slice_witnesses, is_running)) {
       homes.insert(slice.home->shard);
+      if (has_interim_home(slice)) {
+        plan.interim_version = std::max(plan.interim_version, slice.interim_version);
+      }
       for (const ShardId witness : slice_witnesses) witnesses.insert(witness);
     } else if (is_rule_enabled("flush_awaits_offline_ranges")) {
       plan.blocked_ranges.push_back(range);

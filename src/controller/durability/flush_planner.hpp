@@ -28,6 +28,7 @@ struct FlushPlan {
   boost::container::flat_map<NodeId, ShardMask> shard_groups;
   // The parts of `ranges` for which no shard is asked: their slice has no home, or lacks a witness.
   KeyRanges blocked_ranges;
+  MapVersion interim_version = 0;  // The highest of the slices for which an interim home is asked.
 };
 
 using FlushPlanPointer = std::shared_ptr<const FlushPlan>;

@@ -7,12 +7,15 @@
 #include "controller/home/slice_home.hpp"
 #include "controller/home/slice_metadata.hpp"
 #include "controller/shard_context.hpp"
+#include "map/interim_homes.hpp"
 #include "map/pool_placement.hpp"
 #include "map/pool_replicas.hpp"
 
 namespace symblock {
 
 bool MarkerWriter::has_valid_marker() const {
+  // It has nothing to destage, and its marker would discard the absent copy.
+  if (has_interim_home(home_.slice) && is_rule_enabled("no_marker_from_interim_home")) return true;
   const MarkerVersions& markers = home_.cache.get_markers();
   return markers.stored_version >
          std::max(home_.slice.void_marker_version, markers.resumed_version);

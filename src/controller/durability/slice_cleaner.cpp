@@ -6,6 +6,7 @@
 #include "base/test_hooks.hpp"
 #include "controller/home/slice_home.hpp"
 #include "controller/shard_context.hpp"
+#include "map/interim_homes.hpp"
 
 namespace symblock {
 namespace {
@@ -17,7 +18,7 @@ constexpr size_t kMaxCleaningPassBlockCount = 2048;
 
 bool SliceCleaner::should_clean() const {
   return !home_.has_mirror() && home_.slice.may_be_dirty && home_.cache.get_shared_version() != 0 &&
-         !copier_.is_making_progress();
+         !copier_.is_making_progress() && !has_interim_home(home_.slice);
 }
 
 // New records are written through, so once the dirty blocks and then the metadata are in the pool,

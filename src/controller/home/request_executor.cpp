@@ -7,6 +7,7 @@
 #include "controller/home/slice_home.hpp"
 #include "controller/shard_context.hpp"
 #include "map/data_loss.hpp"
+#include "map/interim_homes.hpp"
 #include "map/snapshot_table.hpp"
 #include "wire/base_cut.hpp"
 
@@ -229,6 +230,10 @@ IoStatus RequestExecutor::check_host_request(Request& request) const {
   if (RequestRouter::has_stale_handle(request, *volume)) return IoStatus::kDataLost;
   if (is_range_lost(losses_, volume->ignored_losses) && is_rule_enabled("fail_lost_ranges")) {
     return IoStatus::kDataLost;
+  }
+  if (is_volume_withheld(home_.shard.get_map(), home_.slice, header.volume_id) &&
+      is_rule_enabled("withhold_marked_volumes")) {
+    return IoStatus::kRetry;
   }
   return RequestRouter::is_write_before_copy(request, *home_.slice.home) ? IoStatus::kRetry
                                                                          : IoStatus::kOk;

@@ -5,6 +5,7 @@
 #include "controller/home/request_executor.hpp"
 #include "controller/home/slice_home.hpp"
 #include "controller/shard_context.hpp"
+#include "map/interim_homes.hpp"
 
 namespace symblock {
 namespace {
@@ -35,6 +36,10 @@ IoStatus RequestExecutor::check_part(const Request& request) const {
   const ClusterMap& map = home_.shard.get_map();
   const IntentId intent = request.get_intent_id();
   const PartOperation operation = request.part.operation;
+  if (is_volume_withheld(map, home_.slice, intent.volume_id) &&
+      is_rule_enabled("withhold_parts_of_marked_volumes")) {
+    return IoStatus::kRetry;
+  }
   // These take no lock, so the homes of orphaned locks may send them.
   const bool uses_held_lock =
       request.part.write_span != 0 &&

@@ -6,13 +6,15 @@
 #include "base/test_hooks.hpp"
 #include "controller/home/slice_home.hpp"
 #include "controller/shard_context.hpp"
+#include "map/interim_homes.hpp"
 #include "map/pool_placement.hpp"
 
 namespace symblock {
 
 void SliceLoader::load_from_pool() {
+  if (is_loading_ || home_.is_pool_backing_off()) return;
   // The pool has the whole slice only if it is clean.
-  if (is_loading_ || home_.is_pool_backing_off() || home_.slice.may_be_dirty) return;
+  if (home_.slice.may_be_dirty && !has_interim_home(home_.slice)) return;
   if (home_.get_base_slice().pool_epoch == deferred_pool_epoch_) return;
   if (home_.get_home().get_executor().has_waiting_requests())
     home_.shard.pool.confirm_sole_replica(home_.slice.first_key);
@@ -44,6 +46,13 @@ bool SliceLoader::add_loaded_records(ByteSpan records) {
       home_.cache.clear();
       home_.cache.release_dropped_slots();
       return false;
+    }
+    // The absent copy may have newer states of these locks, intents and payloads.
+    if (record->header.block_count != 0 &&
+        is_volume_withheld(home_.shard.get_map(), home_.slice, record->header.volume_id) &&
+        is_rule_enabled("skip_withheld_control_blocks")) {
+      record_probe("controller.withheld_control_block");
+      continue;
     }
     if (record->header.is_deletion()) {
       payload_anchors.insert(

@@ -7,6 +7,7 @@
 #include "controller/intent/intent.hpp"
 #include "controller/intent/range_pieces.hpp"
 #include "controller/shard_context.hpp"
+#include "map/interim_homes.hpp"
 
 namespace symblock {
 namespace {
@@ -24,7 +25,7 @@ bool Intent::is_blocked() const {
       value_.is_trim != 0 || request_->is_fua() || (volume != nullptr && !volume->may_cache_writes);
   const auto is_piece_blocked = [&](const RangePiece& piece) {
     const Slice& slice = map.get_slice(piece.key);
-    return !slice.home ||
+    return !slice.home || is_volume_withheld(map, slice, value_.id.volume_id) ||
            ((needs_pool || !slice.mirror) && !home_.shard.pool.can_write_through(piece.key));
   };
   return std::ranges::any_of(list_range_pieces(map, get_write_range()), is_piece_blocked);

@@ -7,6 +7,7 @@
 #include "controller/home/slice_home.hpp"
 #include "controller/shard_context.hpp"
 #include "map/data_loss.hpp"
+#include "map/interim_homes.hpp"
 #include "map/pool_replicas.hpp"
 #include "map/snapshot_table.hpp"
 #include "wire/base_cut.hpp"
@@ -130,8 +131,11 @@ class VolumeListing final : public Listing {
         (count_active_replicas(base) < kMinPoolReplicaCount || base.destroyed_replica_count != 0)) {
       return false;
     }
-    return std::ranges::all_of(
-        base.slices, [](const Slice& slice) { return slice.home && !slice.has_pre_loss_copies; });
+    return std::ranges::all_of(base.slices, [this](const Slice& slice) {
+      return slice.home && !slice.has_pre_loss_copies &&
+             (!is_volume_withheld(*map_, slice, request.volume_id) ||
+              !is_rule_enabled("list_withheld_extents"));
+    });
   }
 
   MapPointer map_ = context.messenger.get_map();

@@ -113,6 +113,7 @@ class FaultInjector {
   Undo change_replica_count();
   Undo destroy_two_disks();
   Undo cut_power_and_lose_machine();
+  void require_progress_of_clear_volumes();
   void require_no_pool_loss(MapVersion loss_version, std::string_view fault_name);
 
   // cache_losses.cpp

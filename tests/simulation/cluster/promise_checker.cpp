@@ -9,6 +9,7 @@
 #include "base/test_hooks.hpp"
 #include "history/checker.hpp"
 #include "map/data_loss.hpp"
+#include "map/interim_homes.hpp"
 #include "map/map_check.hpp"
 #include "map/map_health.hpp"
 #include "map/pool_placement.hpp"
@@ -51,32 +52,42 @@ bool has_sole_replica_mark(const ClusterMap& previous, const ClusterMap& map, si
          base.destroyed_replica_count + found_count;
 }
 
-// Whether each block of `request` was written before it, and no trim, loss or snapshot can have
-// followed.
-bool is_overwrite(const history::History& history, const HostRequest& request) {
-  return std::ranges::all_of(
-      get_touched_blocks(request.offset, request.length), [&](uint64_t block) {
-        history::EventTime write_time = 0;
-        history::EventTime deletion_time = 0;
-        for (const RecordedOperation& operation : history.get_operations()) {
-          if (operation.kind == OperationKind::kCreateSnapshot) {
-            deletion_time = std::max(deletion_time, operation.response_time);
-          }
-          if (operation.volume_id != request.volume.id || operation.kind == OperationKind::kRead ||
-              !std::ranges::binary_search(get_touched_blocks(operation.offset, operation.length),
-                                          block)) {
-            continue;
-          }
-          if (operation.kind != OperationKind::kWrite) {
-            if (operation.outcome != Outcome::kOk) return false;
-            deletion_time = std::max(deletion_time, operation.response_time);
-          } else if (operation.outcome == Outcome::kOk &&
-                     operation.response_time < request.invocation_time) {
-            write_time = std::max(write_time, operation.invocation_time);
-          }
-        }
-        return write_time > deletion_time;
-      });
+// Returns the newest invocation of a write of `block` that completed before `request`, or 0 if a
+// trim or a loss can have followed it.
+history::EventTime find_last_write_time(const history::History& history, const HostRequest& request,
+                                        uint64_t block) {
+  history::EventTime write_time = 0;
+  history::EventTime deletion_time = 0;
+  for (const RecordedOperation& operation : history.get_operations()) {
+    if (operation.volume_id != request.volume.id || operation.kind == OperationKind::kRead ||
+        &operation == &history.get_operations()[request.history_index] ||
+        !std::ranges::binary_search(get_touched_blocks(operation.offset, operation.length),
+                                    block)) {
+      continue;
+    }
+    if (operation.kind != OperationKind::kWrite) {
+      if (operation.outcome != Outcome::kOk) return 0;
+      deletion_time = std::max(deletion_time, operation.response_time);
+    } else if (operation.outcome == Outcome::kOk &&
+               operation.response_time < request.invocation_time) {
+      write_time = std::max(write_time, operation.invocation_time);
+    }
+  }
+  return write_time > deletion_time ? write_time : 0;
+}
+
+// Counts the repeated writes and trims that homes have recognized.
+uint64_t count_duplicates() {
+  return test_hooks.probe_counts["controller.duplicate"] +
+         test_hooks.probe_counts["controller.duplicate_rewritten"];
+}
+
+// A trim of part of a block writes that block.
+bool is_block_written(const HostRequest& request, uint64_t block) {
+  return request.type == RequestType::kWrite ||
+         (request.type == RequestType::kTrim &&
+          (request.offset > block * kBlockSize ||
+           request.offset + request.length < (block + 1) * kBlockSize));
 }
 
 }  // namespace
@@ -90,6 +101,7 @@ bool is_block_lost(const ClusterMap& map, VolumeId volume_id, uint64_t block_ind
 void PromiseChecker::add_map(const MapPointer& map) {
   SYMBLOCK_CHECK(map->version == maps_.size() + 1);
   maps_.push_back(map);
+  map_times_.push_back(++event_time_);
   if (const auto result = check_map(*map); !result) {
     return environment_.report_failure("invalid map: version {}: {}", map->version,
                                        result.error().message);
@@ -205,7 +217,7 @@ void PromiseChecker::check_cache_losses(const ClusterMap& map) {
     }
     Incarnations listed;
     for (const auto& copy : {slice.home, slice.mirror}) {
-      if (copy) listed.insert(get_incarnation(map, copy->shard));
+      if (copy && !has_interim_home(slice)) listed.insert(get_incarnation(map, copy->shard));
     }
     for (const CacheCopy& copy : slice.retained) listed.insert(get_incarnation(map, copy.shard));
     // One version may both make a copy the mirror and evict a holder.
@@ -268,6 +280,7 @@ void PromiseChecker::check_pool_losses(const ClusterMap& map) {
 
 void PromiseChecker::begin_request(HostRequest& request) {
   request.invocation_time = ++event_time_;
+  request.initial_duplicate_count = count_duplicates();
   const auto change = policy_changes_.find(request.volume.id);
   request.policy_version =
       change == policy_changes_.end() ? get_map()->version : change->second.first_version;
@@ -403,12 +416,6 @@ bool PromiseChecker::is_error_justified(const HostRequest& request) const {
   if (request.snapshot_id != 0 && (request.error == ENODEV || request.error == EIO)) {
     return is_snapshot_error_justified(request);
   }
-  // A trim of part of a block writes that block.
-  const bool is_partial_trim =
-      request.type == RequestType::kTrim && (request.offset | request.length) % kBlockSize != 0;
-  const auto has_snapshot = [&](const MapPointer& map) {
-    return !map->get_cuts(request.volume.id).empty();
-  };
   switch (request.error) {
     case ENODEV:
       return deleted_volumes_.contains(request.volume.id);
@@ -419,21 +426,46 @@ bool PromiseChecker::is_error_justified(const HostRequest& request) const {
     case ESHUTDOWN:
       return closed_sessions_.contains(request.session_id);
     case ENOSPC:
-      if (environment_.options.may_fill_file_system) {
-        // A repeated FUA trim is answered by a flush, which also destages its slice's other blocks.
-        return request.type == RequestType::kWrite || request.type == RequestType::kFlush ||
-               is_partial_trim || request.is_fua;
-      }
-      return environment_.options.may_fill_pool &&
-             (request.type == RequestType::kWrite ||
-              (is_partial_trim &&
-               std::ranges::any_of(get_maps_since(request.host_map_version), has_snapshot))) &&
-             !is_overwrite(history_, request);
+      return is_space_error_justified(request);
     case EIO:
       return is_io_error_justified(request);
     default:
       return false;
   }
+}
+
+bool PromiseChecker::is_space_error_justified(const HostRequest& request) const {
+  const auto blocks = get_touched_blocks(request.offset, request.length);
+  if (environment_.options.may_fill_file_system) {
+    // A repeated FUA trim is answered by a flush, which also destages its slice's other blocks.
+    const bool may_be_repeated = count_duplicates() != request.initial_duplicate_count;
+    return request.type == RequestType::kFlush || (request.is_fua && may_be_repeated) ||
+           std::ranges::any_of(blocks, std::bind_front(is_block_written, std::cref(request)));
+  }
+  const history::EventTime cut_time = get_last_cut_time(request);
+  // A trim writes no block that is unallocated.
+  if (!environment_.options.may_fill_pool ||
+      (request.type == RequestType::kTrim && cut_time == 0)) {
+    return false;
+  }
+  return std::ranges::any_of(blocks, [&](uint64_t block) {
+    return is_block_written(request, block) &&
+           find_last_write_time(history_, request, block) <= cut_time;
+  });
+}
+
+// Returns the time after which no write is in a snapshot that the volume has had during `request`,
+// or 0 if it has had none.
+history::EventTime PromiseChecker::get_last_cut_time(const HostRequest& request) const {
+  history::EventTime time = 0;
+  for (const MapPointer& map : get_maps_since(request.host_map_version)) {
+    for (const SnapshotCut& cut : map->get_cuts(request.volume.id)) {
+      time = std::max(time, cut.close_version == kOpenCloseVersion
+                                ? event_time_
+                                : map_times_[cut.close_version - 1]);
+    }
+  }
+  return time;
 }
 
 bool PromiseChecker::is_io_error_justified(const HostRequest& request) const {

@@ -26,6 +26,7 @@ struct HostRequest : BlockRequest {
   history::EventTime invocation_time = 0;
   MapVersion policy_version = 0;  // The oldest map version whose policy may apply to it.
   size_t history_index = 0;
+  uint64_t initial_duplicate_count = 0;  // In the whole cluster, at the invocation.
   bool is_complete = false;
   int error = 0;
 };
@@ -104,6 +105,8 @@ class PromiseChecker {
   void check_pool_losses(const ClusterMap& map);
   [[nodiscard]] size_t count_destroyed(const Incarnations& incarnations) const;
   [[nodiscard]] bool is_error_justified(const HostRequest& request) const;
+  [[nodiscard]] bool is_space_error_justified(const HostRequest& request) const;
+  [[nodiscard]] history::EventTime get_last_cut_time(const HostRequest& request) const;
   [[nodiscard]] bool is_io_error_justified(const HostRequest& request) const;
   [[nodiscard]] bool is_range_lost(const ClusterMap& map, const HostRequest& request) const;
   [[nodiscard]] bool was_never_mirrored(const HostRequest& request) const;
@@ -111,7 +114,8 @@ class PromiseChecker {
 
   Environment& environment_;
   DestructionQuery is_storage_destroyed_;
-  std::vector<MapPointer> maps_;  // Version i is at index i - 1.
+  std::vector<MapPointer> maps_;               // Version i is at index i - 1.
+  std::vector<history::EventTime> map_times_;  // Of their commits.
   // By a slice's last key: its home and mirror when it last had both, unless it is clean since.
   std::map<RoutingKey, Incarnations> cache_holders_;
   // By base slice: the replicas that it has had since it last had two in sync.

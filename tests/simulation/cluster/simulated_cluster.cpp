@@ -200,7 +200,8 @@ void SimulatedCluster::wait_for_hosts() {
              [&] { return std::ranges::all_of(hosts_, &SimulatedHost::is_ready); });
 }
 
-void SimulatedCluster::wait_for_requests() {
+void SimulatedCluster::wait_for_requests(
+    const std::function<bool(const HostRequest&)>& is_awaited) {
   std::vector<std::pair<const SimulatedHost*, RequestPointer>> requests;
   for (const SimulatedHost& host : hosts_) {
     for (const RequestPointer& request : host.get_pending_requests()) {
@@ -208,8 +209,9 @@ void SimulatedCluster::wait_for_requests() {
     }
   }
   poll_until("the pending requests complete", [&] {
-    return std::ranges::none_of(requests, [](const auto& entry) {
-      return std::ranges::count(entry.first->get_pending_requests(), entry.second) != 0;
+    return std::ranges::none_of(requests, [&](const auto& entry) {
+      return std::ranges::count(entry.first->get_pending_requests(), entry.second) != 0 &&
+             (!is_awaited || is_awaited(*entry.second));
     });
   });
 }

@@ -71,8 +71,9 @@ class SimulatedCluster {
   // With `has_workload`, dirty marks and policies may continue to change.
   void wait_for_quiescence(bool has_workload = true);
   void wait_for_hosts();
-  // Waits for the requests that are pending now, unless their hosts are killed.
-  void wait_for_requests();
+  // Waits for the requests that are pending now, unless their hosts are killed or `is_awaited`
+  // becomes false.
+  void wait_for_requests(const std::function<bool(const HostRequest&)>& is_awaited = nullptr);
   void wait_for_destage();
   // Returns once every shard of the pool node has verified and repaired its blocks.
   void scrub_node(SimulatedNode& node);

@@ -74,7 +74,7 @@ FaultInjector::Undo FaultInjector::cut_power_and_lose_machine() {
   for (SimulatedNode& node : cluster_.get_nodes()) node.cut_power();
   std::string absent_host;
   if (random_.draw_chance(0.7)) {
-    absent_host = draw_node(NodeRole::kPool).get_host();
+    absent_host = draw_node().get_host();
     spdlog::info("{} stays down", absent_host);
   } else {
     while (faulty_hosts_.size() < 2) draw_node(NodeRole::kPool).erase_storage();
@@ -84,10 +84,21 @@ FaultInjector::Undo FaultInjector::cut_power_and_lose_machine() {
   cluster_.poll_until("every base slice has a replica in sync", [&] {
     return summarize_health(*cluster_.get_map()).pool_offline_count == 0;
   });
+  if (!absent_host.empty()) require_progress_of_clear_volumes();
   workload_.submit_burst();
   cluster_.run_for(random_.draw_duration(1ms, 2 * kFailureTimeout));
   require_no_pool_loss(map->newest_losses.pool, "a power failure");
   return nullptr;
+}
+
+// No loss of caches affects these volumes, so they wait for no controller that is down.
+void FaultInjector::require_progress_of_clear_volumes() {
+  workload_.schedule_requests();
+  cluster_.run_for(2ms);
+  cluster_.wait_for_requests([&](const HostRequest& request) {
+    const Volume* volume = cluster_.get_map()->find_volume(request.volume.id);
+    return volume != nullptr && volume->mark == DirtyMark::kClear;
+  });
 }
 
 void FaultInjector::require_no_pool_loss(MapVersion loss_version, std::string_view fault_name) {

@@ -16,6 +16,7 @@
 #include "map/cluster_map.hpp"
 #include "map/host_transitions.hpp"
 #include "security/credential.hpp"
+#include "map/volume_limits.hpp"
 #include "shard/revoked_write.hpp"
 #include "shard/shard_counters.hpp"
 
@@ -142,6 +143,9 @@ enum class AdminOperation : uint8_t {
   kSetSchedule = 107,     // Without names, it keeps its volumes.
   kDeleteSchedule = 108,  // Only name.
 
+  // names, limits. All or none. Returns at once; each host applies it with its next map.
+  kSetVolumeLimits = 120,
+
   kSetPoolReplicas = 128,  // count. Returns at once; replicas are copied in the background.
   kUndeleteVolume = 129,   // ids (one deleted volume), new_name. `name` is for the audit log.
   kPurgeVolumes = 130,     // ids of deleted volumes. All or none. names are for the audit log.
@@ -191,6 +195,7 @@ struct AdminRequest {
   bool purges = false;            // A deletion of volumes cannot be undone.
   AdministratorId sender_id = 0;  // The controller sets it. 0 for a host and for the cluster key.
   AdminRole admin_role = AdminRole::kViewer;
+  LimitChange limits{};
 };
 
 // The body of kAdminRequest. Retries repeat it unchanged, and the map's receipts ensure that it

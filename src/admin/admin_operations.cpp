@@ -31,6 +31,7 @@ AdminOperationTraits get_operation_traits(AdminOperation operation) {
     case kRemoveNode:          return {"remove", kAdministrator, kNoHost, kUnfenced, kFetchedMap};
     case kScrubPool:           return {"pool scrub", kAdministrator, kNoHost, kUnfenced, kUnchecked};
     case kSetVolumePolicy:     return {"volume set", kOperator, kNoHost, kAwaited, kFetchedMap};
+    case kSetVolumeLimits:     return {"volume set", kOperator, kNoHost, kUnfenced, kFetchedMap};
     case kReportOpenVolumes:   return {"", kOperator, kAnyHost, kUnfenced, kUnchecked};
     case kGetVolumeUsage:      return {"", kViewer, kNoHost, kUnfenced, kUnchecked};
     case kListOpenVolumes:     return {"", kViewer, kNoHost, kUnfenced, kUnchecked};

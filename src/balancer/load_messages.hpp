@@ -64,14 +64,19 @@ struct ClientLoad {
   // Only for a volume.
   float replies = 0;
   float reply_seconds = 0;  // The sum of their latencies.
+  float throttled_operations = 0;  // Those with kIoWasThrottled. Also for a session.
 
   [[nodiscard]] float get_mean_latency() const { return replies > 0 ? reply_seconds / replies : 0; }
+  [[nodiscard]] float get_throttled_fraction() const {
+    return operations > 0 ? throttled_operations / operations : 0;
+  }
   // Adds `factor` times the rates of `other`.
   void add_scaled(const ClientLoad& other, float factor) {
     operations += factor * other.operations;
     bytes += factor * other.bytes;
     replies += factor * other.replies;
     reply_seconds += factor * other.reply_seconds;
+    throttled_operations += factor * other.throttled_operations;
   }
 };
 
@@ -131,7 +136,8 @@ struct BalancerStatus {
   std::vector<Decision> decisions;  // Newest first.
   std::vector<HotBlock> hot_blocks;
   std::vector<SliceLoad> slices;  // The busiest first.
-  // Those with the most operations, bytes or latency. A host is named by one of its sessions.
+  // Those with the most operations, bytes or latency, and the throttled ones. A host is named by
+  // one of its sessions.
   std::vector<ClientLoad> volumes;
   std::vector<ClientLoad> hosts;
 };

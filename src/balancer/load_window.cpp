@@ -66,6 +66,7 @@ std::vector<ClientLoad> list_clients(std::span<const RequestSample> samples,
     ClientLoad& client = clients.try_emplace(sample.*id, ClientLoad{sample.*id}).first->second;
     client.operations += operations;
     client.bytes += operations * sample.length;
+    if (sample.was_throttled) client.throttled_operations += operations;
   }
   const auto loads = std::views::values(clients);
   return {loads.begin(), loads.end()};

@@ -67,6 +67,7 @@ std::vector<ClientLoad> sort_clients(std::vector<ClientLoad> clients, std::strin
   std::ranges::stable_sort(clients, std::greater(), [&](const ClientLoad& client) {
     if (order == "ops") return client.operations;
     if (order == "bytes") return client.bytes;
+    if (order == "throttled") return client.throttled_operations;
     if (order == "latency") return client.get_mean_latency();
     return std::max(client.operations / total.operations, client.bytes / total.bytes);
   });
@@ -82,6 +83,7 @@ Json list_clients(const std::vector<ClientLoad>& clients, const auto& find_name)
           {{"name", *name},
            {"ops_per_second", std::lround(client.operations)},
            {"per_second_bytes", std::llround(client.bytes)},
+           {"throttled_percent", std::lround(100 * client.get_throttled_fraction())},
            {"latency_microseconds",
             client.replies > 0 ? Json(std::lround(client.get_mean_latency() * 1e6)) : Json()}});
     }
@@ -130,6 +132,7 @@ void print_load(const Json& load, uint32_t row_count) {
   const Column rate{"OPS/S", "ops_per_second"};
   const Column latency{"LATENCY US", "latency_microseconds"};
   const Column bandwidth{"DATA/S", "per_second_bytes"};
+  const Column throttled{"THROTTLED %", "throttled_percent"};
   fmt::print("{} host operations per second on {} controllers\n",
              load["ops_per_second"].get<int64_t>(), load["controllers"].size());
   print_section("controllers", {{"CONTROLLER", "name"},
@@ -139,8 +142,8 @@ void print_load(const Json& load, uint32_t row_count) {
                                 {"BUSY %", "busy_percent"},
                                 latency,
                                 {"DIRTY", "dirty_bytes"}});
-  print_section("volumes", {{"VOLUME", "name"}, rate, bandwidth, latency});
-  print_section("hosts", {{"HOST", "name"}, rate, bandwidth});
+  print_section("volumes", {{"VOLUME", "name"}, rate, bandwidth, latency, throttled});
+  print_section("hosts", {{"HOST", "name"}, rate, bandwidth, throttled});
   print_section("slices", {{"SLICE", "first_key"}, rate, {"HOME", "home"}, {"MIRROR", "mirrors"}});
 }
 
@@ -173,7 +176,7 @@ void add_top_command(CLI::App& root, CommandOptions& client) {
   command
       .add_option("--sort", options->order,
                   "Order of volumes and hosts; load is the larger share of operations or bytes")
-      ->check(CLI::IsMember({"load", "ops", "bytes", "latency"}))
+      ->check(CLI::IsMember({"load", "ops", "bytes", "latency", "throttled"}))
       ->capture_default_str();
   command.add_flag("--once", options->is_once,
                    "Print one report, as with --json or when the output is not a terminal");

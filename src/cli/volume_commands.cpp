@@ -27,11 +27,12 @@ void add_size_option(CLI::App& command, uint64_t& size) {
       command.add_option("--size", size, "A multiple of 512 bytes, such as 10G")->required());
 }
 
-CLI::Option* add_policy_option(CLI::App& command, AdminRequest& request) {
-  const auto set_policy = [&policy = request.policy](const std::string& name) {
+// `policy` is a WritePolicy, or an optional one.
+void add_policy_option(CLI::App& command, auto& policy) {
+  const auto set_policy = [&policy](const std::string& name) {
     policy = static_cast<WritePolicy>(std::ranges::find(kPolicyNames, name) - kPolicyNames.begin());
   };
-  return command
+  command
       .add_option_function<std::string>(
           "--policy", set_policy,
           "What waits for the pool: flush and FUA (write-back, the default for new volumes), every "
@@ -45,15 +46,35 @@ void add_create_command(CLI::App& noun, CommandOptions& client) {
                          AdminOperation::kCreateVolumes, apply_naming_change);
   command.add_option("NAME", request.names, "The new volumes")->required();
   add_size_option(command, request.size);
-  add_policy_option(command, request);
+  add_policy_option(command, request.policy);
+}
+
+// Makes a rate option accept "none" for 0, which removes the limit.
+void accept_none(CLI::Option* option) {
+  option->transform([](const std::string& text) { return text == "none" ? "0" : text; });
 }
 
 void add_set_command(CLI::App& noun, CommandOptions& client) {
-  auto [command, request] =
-      add_change_command(noun, "set", "Change the policy of volumes, all or none", client,
-                         AdminOperation::kSetVolumePolicy, apply_policy_change);
-  command.add_option("NAME", request.names, "The volumes")->required();
-  add_policy_option(command, request)->required();
+  const auto [command, change] = add_operation_command(
+      noun, "set", "Change the policy or the limits of volumes, all or none", client, change_volumes);
+  command.add_option("NAME", change.names, "The volumes")->required();
+  CLI::App& settings = *command.add_option_group("Settings")->require_option();
+  add_policy_option(settings, change.policy);
+  LimitChange& limits = change.limits;
+  accept_none(settings
+                  .add_option("--max-iops", limits.max_iops,
+                              "Reads, writes and trims per second, of all hosts together, or none")
+                  ->check(CLI::Range(uint64_t{0}, kMaxIopsLimit).description("")));
+  accept_none(accept_size(
+      settings.add_option("--max-bandwidth", limits.max_bandwidth,
+                          "Bytes read and written per second, such as 100M, or none")));
+  accept_duration(settings.add_option(
+      "--burst", limits.burst_nanoseconds,
+      "An idle volume saves up to this much time of its limits, such as 10s (default: 0s)"));
+  accept_count(settings.add_option("--weight", limits.weight,
+                                   "The volume's relative share of a saturated controller, from 1 "
+                                   "to 10000 (default: 100)"),
+               kMaxVolumeWeight);
 }
 
 void add_resize_command(CLI::App& noun, CommandOptions& client) {

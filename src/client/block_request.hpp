@@ -78,6 +78,8 @@ struct BlockRequest {
 
   // The length that a completed query covers.
   [[nodiscard]] uint64_t get_covered_length() const { return progress.issued_length; }
+  // Whether the request waits for its volume's rate limit, and has not been sent.
+  [[nodiscard]] bool is_throttled() const { return progress.awaits_tokens; }
   // Sends the rest of an unfinished trim as atomic trims of kMaxRequestSize, 4 GiB of them at once.
   // That costs intents, but few probes of its writer confirm them all.
   void enlarge_trim_parts() { progress.has_large_parts = true; }
@@ -89,6 +91,8 @@ struct BlockRequest {
     uint32_t issued_operation_count = 0;
     int error = 0;
     bool has_large_parts = false;
+    bool awaits_tokens = false;
+    bool was_throttled = false;  // See kIoWasThrottled.
   } progress;
 };
 

@@ -12,6 +12,7 @@
 #include "client/operation.hpp"
 #include "client/request_id_allocator.hpp"
 #include "client/router.hpp"
+#include "client/volume_limiter.hpp"
 #include "map/snapshot_table.hpp"
 
 namespace symblock {
@@ -36,7 +37,7 @@ bool is_library_session(const ClusterMap& map, SessionId id) {
 }  // namespace
 
 // Cuts requests into operations, numbers the writes, and interprets the replies.
-class Client::Implementation final : private RouterHandler, private CompletionHandler {
+class Client::Implementation final : private RouterHandler, private CompletionHandler, private VolumeLimiter::Handler {
  public:
   Implementation(Reactor& reactor, MapStore& store, Identity identity, SessionId session_id,
                  const ClientOptions& options)
@@ -44,6 +45,7 @@ class Client::Implementation final : private RouterHandler, private CompletionHa
         store_(store),
         min_listed_length_(options.min_listed_length),
         is_library_(is_library_session(*store.get_map(), session_id)),
+        limiter_(reactor, *store.get_map(), *this),
         flush_tracker_(options.sole_writer_flush_count, options.sole_writer_request_interval),
         request_ids_(options.request_id_window, get_shared_window_size(options)),
         router_(reactor, store, std::move(identity), session_id, options, request_ids_, *this) {}
@@ -54,13 +56,12 @@ class Client::Implementation final : private RouterHandler, private CompletionHa
       return make_error(ESHUTDOWN, "session {:#x} is closed", router_.get_session_id());
     }
     request.progress = {};
-    if (try_hold_request(request)) return {};
-    if (request.type == RequestType::kFlush) issue_flush(request);
-    issue_remaining_operations(request);
+    if (!limiter_.try_take_request(request)) start_request(request);
     return {};
   }
 
   Router& get_router() { return router_; }
+  VolumeLimiter& get_limiter() { return limiter_; }
 
  private:
   // A volume's requests that wait for the reply to its kIoBarrier.
@@ -68,6 +69,22 @@ class Client::Implementation final : private RouterHandler, private CompletionHa
     BlockRequest request;
     std::vector<BlockRequest*> held_requests;
   };
+
+  void start_request(BlockRequest& request) override {
+    if (try_hold_request(request)) return;
+    if (request.type == RequestType::kFlush) issue_flush(request);
+    issue_remaining_operations(request);
+  }
+
+  void acquire_tokens(TokenExchange& exchange) override {
+    exchange.progress = {};
+    ClientOperation& operation = allocate_operation(exchange);
+    operation.request = &exchange;
+    operation.type = IoOperation::kAcquireTokens;
+    router_.dispatch(operation);
+  }
+
+  void handle_map(const ClusterMap& map) override { limiter_.handle_map(map); }
 
   // A write that spans slices completes even after a loss is accepted and its host has an error.
   bool may_have_write_before_recovery(const BlockRequest& request) {
@@ -325,6 +342,7 @@ class Client::Implementation final : private RouterHandler, private CompletionHa
 
   void handle_session_close() override {
     unnumbered_.clear();
+    limiter_.fail_requests(ESHUTDOWN);
     // Handlers cannot add operations any more, so the iteration stays valid.
     for (ClientOperation& operation : operations_) {
       if (operation.request != nullptr) finish_operation(operation, ESHUTDOWN);
@@ -378,6 +396,7 @@ class Client::Implementation final : private RouterHandler, private CompletionHa
   MapStore& store_;
   uint64_t min_listed_length_;
   bool is_library_;
+  VolumeLimiter limiter_;
   std::map<VolumeId, Barrier> barriers_;
   // No write is left from before a loss that was accepted up to this map version.
   tsl::robin_map<VolumeId, MapVersion, IntegerHash> settled_versions_;
@@ -402,6 +421,14 @@ Client::Client(Reactor& reactor, MapStore& store, Identity identity, SessionId s
 Client::~Client() = default;
 
 Result<void> Client::submit(BlockRequest& request) { return implementation_->submit(request); }
+
+void Client::cancel_throttled_requests(const Writer& writer) {
+  implementation_->get_limiter().cancel_throttled_requests(writer);
+}
+
+void Client::release_throttled_requests(const Writer& writer) {
+  implementation_->get_limiter().release_throttled_requests(writer);
+}
 
 Router& Client::get_router() { return implementation_->get_router(); }
 

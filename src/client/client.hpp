@@ -61,6 +61,12 @@ class Client {
   // past the end of the volume, ENODEV, or ESHUTDOWN. Unfinished requests have no mutual order.
   Result<void> submit(BlockRequest& request);
 
+  // For the requests of `writer` that wait for a rate limit, when its connection ends. The first
+  // completes them with ECANCELED, from the event loop. The second starts them, and later requests
+  // repay their tokens. It does nothing while an earlier debt remains.
+  void cancel_throttled_requests(const Writer& writer);
+  void release_throttled_requests(const Writer& writer);
+
   // Opens a connection to every controller shard, so that no small request waits for a handshake.
   // Also pings each shard, whose reply brings its time.
   void connect_all();

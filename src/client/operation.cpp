@@ -5,6 +5,7 @@
 
 #include "base/checksum.hpp"
 #include "client/flush_tracker.hpp"
+#include "client/volume_limiter.hpp"
 #include "wire/messenger.hpp"
 
 namespace symblock {
@@ -56,6 +57,10 @@ void decode_bitmap(const ClientOperation& operation, const std::byte* payload) {
   }
 }
 
+TokenExchange& get_token_exchange(const ClientOperation& operation) {
+  return static_cast<TokenExchange&>(*operation.request);
+}
+
 }  // namespace
 
 void plan_operation(BlockRequest& request, uint64_t position, ClientOperation& operation) {
@@ -85,6 +90,7 @@ void plan_operation(BlockRequest& request, uint64_t position, ClientOperation& o
 
 size_t get_request_payload_size(const ClientOperation& operation) {
   if (operation.flush_scope != nullptr) return operation.flush_scope->payload.size();
+  if (operation.type == IoOperation::kAcquireTokens) return sizeof(TokenRequest);
   if (operation.type != IoOperation::kWrite) return 0;
   return count_touched_blocks(operation.offset, operation.length) * sizeof(uint32_t) +
          operation.length;
@@ -93,6 +99,9 @@ size_t get_request_payload_size(const ClientOperation& operation) {
 void encode_request_payload(const ClientOperation& operation, Channel& channel,
                             std::byte* payload) {
   if (operation.flush_scope != nullptr) store_bytes(payload, operation.flush_scope->payload);
+  if (operation.type == IoOperation::kAcquireTokens) {
+    store_value(payload, get_token_exchange(operation).request);
+  }
   if (operation.type != IoOperation::kWrite) return;
   const ByteSpan data(operation.request->buffer, operation.length);
   for (uint64_t position = 0; position < data.size();) {
@@ -105,12 +114,16 @@ void encode_request_payload(const ClientOperation& operation, Channel& channel,
 }
 
 size_t get_reply_payload_size(const ClientOperation& operation) {
+  if (operation.type == IoOperation::kAcquireTokens) return sizeof(TokenGrant);
   return get_reply_payload_size(operation.type, operation.offset, operation.length);
 }
 
 BlockIntegrity decode_reply_payload(const ClientOperation& operation, const std::byte* payload) {
   if (operation.type == IoOperation::kRead) return decode_blocks(operation, payload);
   if (operation.type == IoOperation::kQueryAllocation) decode_bitmap(operation, payload);
+  if (operation.type == IoOperation::kAcquireTokens) {
+    get_token_exchange(operation).grant = load_value<TokenGrant>(payload);
+  }
   return BlockIntegrity::kIntact;
 }
 

@@ -50,7 +50,7 @@ struct ClientOperation : OperationHook {
   [[nodiscard]] bool is_mutation() const { return symblock::is_mutation(type); }
   [[nodiscard]] bool has_reply_payload() const {
     return type == IoOperation::kRead || type == IoOperation::kQueryAllocation ||
-           type == IoOperation::kListExtents;
+           type == IoOperation::kListExtents || type == IoOperation::kAcquireTokens;
   }
   [[nodiscard]] uint16_t get_flags() const {
     if (deferred_error != 0) return kIoCancel;

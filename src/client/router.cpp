@@ -11,6 +11,7 @@
 #include "map/sole_writers.hpp"
 #include "wire/base_cut.hpp"
 #include "wire/reservation.hpp"
+#include "wire/token_messages.hpp"
 
 namespace symblock {
 
@@ -66,6 +67,9 @@ void Router::route_operation(ClientOperation& operation) {
   if (operation.type == IoOperation::kFlush) {
     return enqueue_operation(choose_coordinator(operation), operation);
   }
+  if (operation.type == IoOperation::kAcquireTokens) [[unlikely]] {
+    return enqueue_operation(choose_token_link(operation), operation);
+  }
   const RoutingKey key =
       get_routing_key(operation.request->volume.id, operation.offset / kBlockSize);
   operation.home = map_->get_base_home(key);
@@ -105,6 +109,14 @@ Router::Link* Router::choose_coordinator(ClientOperation& flush) {
   if (link == nullptr || link->has_failed()) link = choose_forwarder(flush);
   if (link != nullptr) flush.home = link->get_shard();
   return link;
+}
+
+// The volume's next server takes over at once, so that a failure stops no request to other homes.
+Router::Link* Router::choose_token_link(ClientOperation& operation) {
+  operation.home = choose_token_server(*map_, operation.request->volume.id, [this](ShardId shard) {
+    return !get_link(shard, false).has_failed() || !is_rule_enabled("client.replace_token_server");
+  });
+  return operation.home.node != 0 ? &get_link(operation.home, false) : nullptr;
 }
 
 void Router::enqueue_operation(Link* link, ClientOperation& operation) {
@@ -152,8 +164,10 @@ Router::Link* Router::choose_combiner(const ClientOperation& operation) {
 }
 
 Flow& Router::get_flow(Link& link, const ClientOperation& operation) const {
-  const VolumeId volume_id =
-      is_rule_enabled("credits_per_volume") ? operation.request->volume.id : 0;
+  // Token requests have their own flow, because the volume's reads may be waiting for the pool.
+  const bool has_volume_flow =
+      operation.type != IoOperation::kAcquireTokens && is_rule_enabled("credits_per_volume");
+  const VolumeId volume_id = has_volume_flow ? operation.request->volume.id : 0;
   Flow& flow = link.flows.get_or_add_flow(volume_id, operation.has_reply_payload());
   // The shard may have given an idle flow's share to others.
   if (flow.outstanding_cost == 0 && tick_ >= flow.credit_expiry_tick)
@@ -220,7 +234,7 @@ void Router::send_operation(Link& link, Flow& flow, bool has_reservation) {
       operation.length > (link.needs_reservations ? kMaxUnreservedLength : kMaxSpeculativeLength);
   const uint16_t flags = (has_reservation ? kIoHasReservation : 0) |
                          (needs_reservation ? kIoNeedsReservation : 0) | operation.get_flags() |
-                         flow.get_flags() | (link.is_full() ? kIoNeedsConnectionCredit : 0);
+                         flow.get_flags() | (operation.request->progress.was_throttled ? kIoWasThrottled : 0) | (link.is_full() ? kIoNeedsConnectionCredit : 0);
   IoRequest header{.tag = attempt.tag,
                    .session_id = session_id_,
                    .request_id = operation.request_id,

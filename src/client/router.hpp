@@ -32,6 +32,8 @@ class RouterHandler {
   virtual void handle_local_error(ClientOperation& operation, int error) = 0;
   // Shortens a read or a query to `length`, and returns a new operation for the remainder.
   virtual ClientOperation& split_operation(ClientOperation& operation, uint32_t length) = 0;
+  // The router has adopted `map`, and routed its operations by it.
+  virtual void handle_map(const ClusterMap& map) = 0;
   // The router has dropped every operation, and takes no more.
   virtual void handle_session_close() = 0;
 };
@@ -165,6 +167,7 @@ class Router final : private MessageHandler {
   // Defers `operation` if `link` is null.
   void enqueue_operation(Link* link, ClientOperation& operation);
   Link* choose_coordinator(ClientOperation& flush);
+  Link* choose_token_link(ClientOperation& operation);
   Link* choose_forwarder(const ClientOperation& operation);
   [[nodiscard]] uint64_t get_timeout_ticks(uint32_t failure_count) const;
   void check_link(Link& link);

@@ -172,6 +172,7 @@ void Router::handle_map(const ClusterMap* previous) {
   }
   if (is_connect_all_pending_) connect_all();
   reroute_all();
+  handler_.handle_map(map);
 }
 
 // A success is final under any map, and a home voids its challenges itself. While the map changes
@@ -218,7 +219,10 @@ void Router::reroute_all() {
 
 bool Router::is_route_current(const Attempt& attempt) {
   const ClientOperation& operation = *attempt.operation;
-  if (operation.type == IoOperation::kFlush) return true;  // Its coordinator needs no slice.
+  // These need no slice.
+  if (operation.type == IoOperation::kFlush || operation.type == IoOperation::kAcquireTokens) {
+    return true;
+  }
   const RoutingKey key =
       get_routing_key(operation.request->volume.id, operation.offset / kBlockSize);
   if (map_->get_base_home(key) != operation.home) {

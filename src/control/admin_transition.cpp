@@ -54,6 +54,17 @@ Result<void> check_policies_known(const ClusterMap& map, const AdminEnvelope& en
   return {};
 }
 
+Result<void> check_limits_known(const ClusterMap& map, const AdminEnvelope& envelope) {
+  for (const std::string& name : envelope.request.names) {
+    const Volume* volume = map.find_volume(name);
+    if (volume == nullptr) continue;
+    auto result = check_change_known(envelope, volume->limits.version,
+                                     fmt::format("the limits of volume {:?} were set", name));
+    if (!result) return result;
+  }
+  return {};
+}
+
 Result<void> check_grants_known(const ClusterMap& map, const AdminEnvelope& envelope) {
   const Host* host = map.find_host(envelope.request.host_name);
   if (host == nullptr) return {};
@@ -103,6 +114,10 @@ Result<void> check_request_current(const ClusterMap& map, const AdminEnvelope& e
     case AdminOperation::kSetVolumePolicy:
       return check_volume_ids(map, request).and_then([&] {
         return check_policies_known(map, envelope);
+      });
+    case AdminOperation::kSetVolumeLimits:
+      return check_volume_ids(map, request).and_then([&] {
+        return check_limits_known(map, envelope);
       });
     case AdminOperation::kGrantVolumes:
       if (auto result = check_grants_known(map, envelope); !result) return result;
@@ -283,6 +298,8 @@ Result<void> execute_operation(MapEditor& editor, const AdminEnvelope& envelope,
       return {};
     case AdminOperation::kSetVolumePolicy:
       return set_volume_policy(editor, request.names, request.policy);
+    case AdminOperation::kSetVolumeLimits:
+      return set_volume_limits(editor, request.names, request.limits);
     case AdminOperation::kAcceptLoss:
       return accept_loss(editor, request.names, envelope.base_version);
     case AdminOperation::kStopCluster:

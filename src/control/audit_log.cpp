@@ -43,6 +43,7 @@ std::string format_arguments(const AdminRequest& request) {
       operation == AdminOperation::kSetVolumePolicy) {
     text += fmt::format(" --policy {}", get_policy_name(request.policy));
   }
+  text += format_limit_options(request.limits);
   text += get_grant_option(request.grant_mode);
   if (!request.nvme.nqn.empty()) text += fmt::format(" --nqn {:?}", request.nvme.nqn);
   for (const std::string& address : request.nvme.addresses) {

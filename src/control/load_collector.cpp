@@ -17,11 +17,14 @@ constexpr float kMinClientRate = 0.05F;
 // Of all operations. Too much only spreads a slice further than necessary.
 constexpr float kAssumedFloodFraction = 1.0F / 16;
 constexpr size_t kMaxListedCount = 32;
+constexpr size_t kMaxThrottledCount = 1024;
+constexpr float kMinThrottledFraction = 0.005F;
 constexpr size_t kMaxDecisionCount = 128;
 
 template <typename Entry>
-std::vector<Entry> select_busiest(std::vector<Entry> entries, auto get_operations) {
-  const size_t count = std::min(entries.size(), kMaxListedCount);
+std::vector<Entry> select_busiest(std::vector<Entry> entries, auto get_operations,
+                                  size_t max_count = kMaxListedCount) {
+  const size_t count = std::min(entries.size(), max_count);
   std::ranges::partial_sort(entries, entries.begin() + count, std::greater(), get_operations);
   entries.resize(count);
   return entries;
@@ -32,8 +35,14 @@ std::vector<ClientLoad> select_busiest_clients(const std::map<Id, ClientLoad>& t
   const auto values = std::views::values(table);
   const std::vector<ClientLoad> clients(values.begin(), values.end());
   std::vector<ClientLoad> selection = select_busiest(clients, &ClientLoad::operations);
-  for (const auto& candidates : {select_busiest(clients, &ClientLoad::bytes),
-                                 select_busiest(clients, &ClientLoad::get_mean_latency)}) {
+  std::vector<ClientLoad> throttled;
+  std::ranges::copy_if(clients, std::back_inserter(throttled), [](const ClientLoad& client) {
+    return client.get_throttled_fraction() >= kMinThrottledFraction;
+  });
+  for (const auto& candidates :
+       {select_busiest(clients, &ClientLoad::bytes),
+        select_busiest(clients, &ClientLoad::get_mean_latency),
+        select_busiest(throttled, &ClientLoad::throttled_operations, kMaxThrottledCount)}) {
     for (const ClientLoad& client : candidates) {
       if (std::ranges::count(selection, client.id, &ClientLoad::id) == 0) {
         selection.push_back(client);
@@ -138,7 +147,8 @@ std::vector<ClientLoad> LoadCollector::list_hosts() const {
     const Session* session = context_.get_map()->find_session(id);
     if (session == nullptr) continue;
     ClientLoad& host = hosts[session->owner_name];
-    host = {id, host.operations + load.operations, host.bytes + load.bytes};
+    host.id = id;
+    host.add_scaled(load, 1);
   }
   return select_busiest_clients(hosts);
 }

@@ -173,9 +173,16 @@ AttachedVolume::Status AttachedVolume::get_status() const {
           .access = can_write ? granted_access : std::min(granted_access, VolumeAccess::kReadOnly)};
 }
 
+void AttachedVolume::handle_disconnect_request() {
+  has_disconnect_request_ = true;
+  session_.client.release_throttled_requests(*writer_);
+}
+
 void AttachedVolume::handle_disconnection() {
   open_volume_.reset();
-  if (writer_) writer_->end();
+  if (!writer_) return;
+  writer_->end();
+  if (!has_disconnect_request_) session_.client.cancel_throttled_requests(*writer_);
 }
 
 void AttachedVolume::close(CloseReason reason) {

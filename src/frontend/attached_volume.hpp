@@ -60,6 +60,8 @@ class AttachedVolume final : private CompletionHandler {
   // a pinned name waits until the map has superseded the name's older connections.
   bool prepare_write();
 
+  // The client will send nothing more, and its unfinished requests must still take effect.
+  void handle_disconnect_request();
   // The client has gone, although its requests may be unfinished. Ends the writer.
   void handle_disconnection();
   // Requires is_drained. The last call.
@@ -85,6 +87,7 @@ class AttachedVolume final : private CompletionHandler {
   const AttachmentId attachment_id_;
   const bool is_pinned_;
   bool has_prepared_write_ = false;
+  bool has_disconnect_request_ = false;
   MapVersion write_version_ = 0;  // If not 0, its older connections are superseded in this version.
   const Timestamp ping_deadline_;
   // An error if the snapshot's flush was refused. The request's callback shares it.

@@ -26,6 +26,8 @@ constexpr uint64_t kMinLargeGrowthSize = uint64_t{1} << 40;
 // Indexed by DirtyMark.
 constexpr std::array kMarkNames{"clear", "set", "clearing"};
 
+Json describe_limit(uint64_t rate) { return rate != 0 ? Json(rate) : Json(); }
+
 Json describe_volume(const Volume& volume, const HealthSummary& summary, VolumeUsage& usage) {
   const bool is_lost = std::ranges::count(summary.lost_volumes, volume.id) > 0;
   const auto get_bytes = [&](VolumeId key) {
@@ -37,11 +39,27 @@ Json describe_volume(const Volume& volume, const HealthSummary& summary, VolumeU
           {"used_bytes", get_bytes(volume.id)},
           {"snapshot_bytes", get_bytes(get_history_key(volume.id))},
           {"policy", get_policy_name(volume.policy)},
+          {"max_iops", describe_limit(volume.limits.max_iops)},
+          {"max_bandwidth_bytes", describe_limit(volume.limits.max_bandwidth)},
+          {"burst_seconds", static_cast<double>(volume.limits.burst_nanoseconds) / 1e9},
+          {"weight", volume.limits.weight},
+          {"throttled_percent", usage.throttled_percents ? Json((*usage.throttled_percents)[volume.id]) : Json()},
           {"dirty_mark", kMarkNames.at(static_cast<size_t>(volume.mark))},
           {"has_lost_data", is_lost},
           {"read_write_hosts", usage.read_write_hosts[volume.id]},
           {"read_only_hosts", usage.read_only_hosts[volume.id]},
           {"attached_hosts", usage.attached_hosts[volume.id]}};
+}
+
+void apply_policy_change(ClusterConnection& connection, const AdminRequest& request) {
+  // The change has no timeout, because it may destage, so check first that the cluster answers.
+  connection.apply_change({.operation = AdminOperation::kFetchMap});
+  const auto reply = connection.submit_request(request, AdminClient::kNoTimeout);
+  while (!connection.wait_for_reply(reply, kAdminTimeout)) {
+    connection.report_progress(
+        "Waiting for every slice to apply the policy; see 'symblock status'.");
+  }
+  require_success(**reply);
 }
 
 }  // namespace
@@ -89,15 +107,20 @@ void apply_naming_change(ClusterConnection& connection, const AdminRequest& requ
   connection.apply_change(request);
 }
 
-void apply_policy_change(ClusterConnection& connection, const AdminRequest& request) {
-  // The change has no timeout, because it may destage, so check first that the cluster answers.
-  connection.apply_change({.operation = AdminOperation::kFetchMap});
-  const auto reply = connection.submit_request(request, AdminClient::kNoTimeout);
-  while (!connection.wait_for_reply(reply, kAdminTimeout)) {
-    connection.report_progress(
-        "Waiting for every slice to apply the policy; see 'symblock status'.");
+void change_volumes(ClusterConnection& connection, const VolumeChange& change) {
+  if (!change.policy && change.limits.empty()) {
+    throw CommandError(EINVAL, "nothing to set: give a policy, a limit, a burst or a weight");
   }
-  require_success(**reply);
+  require_success(check_limits(apply_limit_change({}, change.limits)));
+  if (!change.limits.empty()) {
+    connection.apply_change({.operation = AdminOperation::kSetVolumeLimits,
+                             .names = change.names,
+                             .limits = change.limits});
+  }
+  if (!change.policy) return;
+  apply_policy_change(connection, {.operation = AdminOperation::kSetVolumePolicy,
+                                   .names = change.names,
+                                   .policy = *change.policy});
 }
 
 void grow_volume(ClusterConnection& connection, const VolumeGrowth& growth) {

@@ -16,8 +16,16 @@ Json describe_location(ClusterConnection& connection, const std::string& name, u
 
 // `request` is a kCreateVolumes or a kRenameVolume.
 void apply_naming_change(ClusterConnection& connection, const AdminRequest& request);
-// `request` is a kSetVolumePolicy. Waits without a timeout.
-void apply_policy_change(ClusterConnection& connection, const AdminRequest& request);
+
+// What is unset keeps its value.
+struct VolumeChange {
+  std::vector<std::string> names;
+  std::optional<WritePolicy> policy;
+  LimitChange limits;
+};
+
+// Checks the limits first, and then sets them before the policy, which waits without a timeout.
+void change_volumes(ClusterConnection& connection, const VolumeChange& change);
 
 struct VolumeGrowth {
   std::string name;

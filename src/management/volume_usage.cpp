@@ -1,6 +1,7 @@
 #include "management/volume_usage.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 #include "management/attached_hosts.hpp"
 #include "map/attachments.hpp"
@@ -28,6 +29,18 @@ std::optional<std::map<VolumeId, uint64_t>> compute_used_bytes(const ClusterMap&
   return used_bytes;
 }
 
+std::optional<std::map<VolumeId, int64_t>> compute_throttled_percents(const AdminReply& reply) {
+  for (const NodeMetrics& node : reply.metrics) {
+    if (!node.balancer) continue;
+    std::map<VolumeId, int64_t> percents;
+    for (const ClientLoad& volume : node.balancer->volumes) {
+      percents[volume.id] = std::lround(100 * volume.get_throttled_fraction());
+    }
+    return percents;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 VolumeUsage fetch_volume_usage(ClusterConnection& connection) {
@@ -36,7 +49,10 @@ VolumeUsage fetch_volume_usage(ClusterConnection& connection) {
       connection.send_request({.operation = AdminOperation::kGetVolumeUsage}, kUsageTimeout);
   HostReports reports = fetch_host_reports(connection);
   const MapPointer map = connection.get_map();
-  if (reply) usage.used_bytes = compute_used_bytes(*map, *reply);
+  if (reply) {
+    usage.used_bytes = compute_used_bytes(*map, *reply);
+    usage.throttled_percents = compute_throttled_percents(*reply);
+  }
   usage.report_completeness = reports.completeness;
   usage.library_ids = std::move(reports.library_ids);
   for (auto& [id, hosts] : reports.attached_hosts)

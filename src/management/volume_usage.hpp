@@ -18,6 +18,8 @@ struct VolumeUsage {
   std::map<VolumeId, std::set<std::string>> read_only_hosts;
   // Those with an NBD connection or a library's handle. May lag by kOpenVolumeTimeout.
   std::map<VolumeId, std::set<std::string>> attached_hosts;
+  // The share of the recent requests with kIoWasThrottled. Unset if the planner has not answered.
+  std::optional<std::map<VolumeId, int64_t>> throttled_percents;
   Result<void> report_completeness;  // See HostReports::completeness.
   std::set<WriterId> library_ids;    // As in OpenVolumePage.
 };

@@ -268,6 +268,20 @@ struct EarlierSize {
   friend bool operator==(const EarlierSize&, const EarlierSize&) = default;
 };
 
+inline constexpr uint32_t kDefaultVolumeWeight = 100;
+
+// For all hosts of a volume together (map/volume_limits.hpp). A rate of 0 is no limit.
+struct VolumeLimits {
+  uint64_t max_iops = 0;
+  uint64_t max_bandwidth = 0;      // In bytes per second.
+  uint64_t burst_nanoseconds = 0;  // An idle volume saves the tokens of this long a time.
+  uint32_t weight = kDefaultVolumeWeight;
+  MapVersion version = 0;  // The map version that last set them.
+
+  [[nodiscard]] bool has_rate_limit() const { return max_iops != 0 || max_bandwidth != 0; }
+  friend bool operator==(const VolumeLimits&, const VolumeLimits&) = default;
+};
+
 struct Volume {
   static constexpr size_t kRequiredFieldCount = 20;
 
@@ -311,6 +325,7 @@ struct Volume {
   // and its time in nanoseconds since the Unix epoch. Otherwise both are 0.
   MapVersion deletion_version = 0;
   uint64_t deletion_time = 0;
+  VolumeLimits limits{};
 
   [[nodiscard]] bool is_deleted() const { return deletion_version != 0; }
 };
@@ -551,6 +566,9 @@ struct ClusterMap {
   uint32_t format_version = 0;  // Of the delta or the snapshot that this version was read from.
   // Derived: the maxima over all slices. A map under edit has its predecessor's.
   LossVersions newest_losses;
+  // Derived: the limits of the volumes with a rate limit or another weight than the default. Null
+  // if there is none. A map under edit has its predecessor's.
+  EntryTable<VolumeId, VolumeLimits> volume_limits;
 
   [[nodiscard]] MapHead get_head() const { return {version, hash}; }
   [[nodiscard]] size_t get_base_index(RoutingKey key) const {
@@ -592,6 +610,9 @@ struct ClusterMap {
   [[nodiscard]] const Attachment* find_attachment(AttachmentId id) const;
   [[nodiscard]] const Receipt* find_receipt(uint64_t token) const;
   [[nodiscard]] const Snapshot* find_snapshot(SnapshotId id) const;
+  [[nodiscard]] const VolumeLimits* find_limits(VolumeId id) const {
+    return volume_limits == nullptr ? nullptr : volume_limits->find_value(id);
+  }
 
   // Returns one cut for each snapshot of the volume that has a cut_version.
   [[nodiscard]] SnapshotCuts get_cuts(VolumeId id) const;

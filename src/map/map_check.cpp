@@ -12,6 +12,7 @@
 #include "map/pool_placement.hpp"
 #include "map/slice_transitions.hpp"
 #include "map/snapshot_table.hpp"
+#include "map/volume_limits.hpp"
 
 namespace symblock {
 namespace {
@@ -192,7 +193,7 @@ Result<void> check_volume(const Volume& volume) {
     return make_error(EINVAL, "volume {:?} with the policy {} has the invalid dirty mark {}",
                       volume.name, static_cast<int>(volume.policy), static_cast<int>(volume.mark));
   }
-  return {};
+  return check_limits(volume.limits);
 }
 
 Result<void> check_map_structure(const ClusterMap& map, const ClusterMap* checked_map) {

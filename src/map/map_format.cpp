@@ -7,6 +7,7 @@
 #include "map/data_loss.hpp"
 #include "map/map_check.hpp"
 #include "map/snapshot_table.hpp"
+#include "map/volume_limits.hpp"
 
 namespace symblock {
 namespace {
@@ -164,6 +165,7 @@ Result<MapPointer> apply_map_change(const ClusterMap* base, const EncodedMapChan
   apply_table_change(map->schedules, body->schedules);
   apply_table_change(map->administrators, body->administrators);
   map->volume_cuts = index_volume_cuts(*map, base);
+  map->volume_limits = index_volume_limits(*map, base);
 
   if (base == nullptr) map->base_slices.append_defaults(body->base_slices.size());
   map->base_homes.resize(map->base_slices.size());

@@ -218,6 +218,15 @@ void add_volume_metrics(FamilyBuilder& builder, const ClusterMap& map,
   add_family("volume_bytes_per_second", "Sampled data read and written.", &ClientLoad::bytes);
   add_family("volume_latency_seconds", "Sampled mean, from arrival to reply.",
              &ClientLoad::get_mean_latency);
+  add_family("volume_throttled_ratio", "The share of sampled requests that a limit was delaying.",
+             &ClientLoad::get_throttled_fraction);
+  const auto get_limit = [&](uint64_t VolumeLimits::* rate) {
+    return [&map, rate](const ClientLoad& load) { return map.find_volume(load.id)->limits.*rate; };
+  };
+  add_family("volume_max_operations_per_second", "The limit, or 0 for none.",
+             get_limit(&VolumeLimits::max_iops));
+  add_family("volume_max_bytes_per_second", "The limit, or 0 for none.",
+             get_limit(&VolumeLimits::max_bandwidth));
 }
 
 void add_slow_node_metrics(FamilyBuilder& builder, const MetricSources& sources,

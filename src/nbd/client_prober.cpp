@@ -148,8 +148,13 @@ bool ClientProber::send_probe() {
   auto next_request = std::ranges::find_if(requests_, [&](const Request& request) {
     return !request.is_fua && !is_long_trim(request) && is_challenged(request);
   });
-  if (next_request == requests_.end() && std::ranges::all_of(requests_, is_challenged)) {
-    next_request = requests_.begin();
+  // Another request's reply would be a probe too, but a throttled one's may take minutes.
+  const auto is_blocked = [&](const Request& request) {
+    return is_challenged(request) ||
+           (request.is_throttled() && is_rule_enabled("nbd.probe_ignores_throttled"));
+  };
+  if (next_request == requests_.end() && std::ranges::all_of(requests_, is_blocked)) {
+    next_request = std::ranges::find_if(requests_, is_challenged);
   }
   if (next_request == requests_.end()) return true;
   record_probe("nbd.reply_committed");

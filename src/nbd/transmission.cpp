@@ -57,7 +57,10 @@ Transmission::Step Transmission::consume_input(ByteSpan& input) {
       step = start_request();
     }
   }
-  if (step == Step::kClose) prober_->handle_disconnect_request();
+  if (step == Step::kClose) {
+    prober_->handle_disconnect_request();
+    volume_.handle_disconnect_request();
+  }
   return step;
 }
 

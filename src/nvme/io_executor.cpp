@@ -319,7 +319,9 @@ void IoExecutor::end() {
   has_ended_ = true;
   drop_waiting_commands();
   namespaces_.clear();
-  if (cluster_.get_session() != nullptr) writer_.end();
+  if (cluster_.get_session() == nullptr) return;
+  writer_.end();
+  client_.cancel_throttled_requests(writer_);
 }
 
 }  // namespace symblock::nvme

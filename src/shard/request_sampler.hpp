@@ -22,6 +22,7 @@ struct RequestSample {
   bool is_part = false;  // Of a write that spans slices, which its first home counts.
   bool is_forwarded = false;
   bool has_backlog = false;  // More requests of its flow wait in the host.
+  bool was_throttled = false;
 };
 
 // From the arrival of a sampled request to its reply.

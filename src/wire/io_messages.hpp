@@ -46,6 +46,9 @@ enum class IoOperation : uint8_t {
   // Answered by any shard. The offset is that of an extent, and the length counts extents. The
   // reply is an ExtentList (wire/extent_list.hpp), padded to kBlockSize.
   kListExtents = 7,
+  // For a volume with a rate limit, with an offset and a length of 0. A TokenRequest follows, and
+  // the reply is a TokenGrant (wire/token_messages.hpp).
+  kAcquireTokens = 8,
 };
 
 // Force unit access: a write or a trim is answered only once it is on two disks.
@@ -69,6 +72,8 @@ inline constexpr uint16_t kIoLeader = 1U << 6;
 inline constexpr uint16_t kIoBarrier = 1U << 7;
 // A leader that overwrites followers with another writer_id, which the home does not see.
 inline constexpr uint16_t kIoHasOtherWriters = 1U << 8;
+// The volume's rate limit was delaying the session's requests when this one started.
+inline constexpr uint16_t kIoWasThrottled = 1U << 12;
 // A write without its payload, which asks for a kReserved reply (wire/reservation.hpp).
 inline constexpr uint16_t kIoNeedsReservation = 1U << 13;
 // The request uses the reservation of a kReserved reply.

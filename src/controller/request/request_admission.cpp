@@ -24,7 +24,7 @@ bool is_well_formed(const Request& request) {
   const IoRequest& header = request.header;
   if ((header.flags & ~(kIoNeedsReservation | kIoHasReservation | kIoFua | kIoNeedsCredit |
                         kIoNeedsConnectionCredit | kIoHasBacklog | kIoCancel | kIoCombine |
-                        kIoLeader | kIoHasOtherWriters)) != 0)
+                        kIoLeader | kIoHasOtherWriters | kIoWasThrottled)) != 0)
     return false;
   if ((header.flags & kIoCombine) != 0 && !get_request_range(header).can_combine(header.flags)) {
     return false;

@@ -37,7 +37,8 @@ RequestSample make_sample(const Request& request, bool is_forwarded) {
           .is_write = !request.is_read_only(),
           .is_part = request.is_part(),
           .is_forwarded = is_forwarded,
-          .has_backlog = (request.header.flags & kIoHasBacklog) != 0};
+          .has_backlog = (request.header.flags & kIoHasBacklog) != 0,
+          .was_throttled = (request.header.flags & kIoWasThrottled) != 0};
 }
 
 template <typename Buffer>
@@ -79,6 +80,9 @@ bool RequestRouter::handle_message(Channel& channel, const Message& message) {
     send_reply(reply, IoStatus::kSessionClosed);
     return true;
   }
+  if (header->operation == IoOperation::kAcquireTokens) [[unlikely]] {
+    return handle_token_request(message, *header, body, reply);
+  }
   if (header->operation == IoOperation::kFlush || header->operation == IoOperation::kListExtents)
       [[unlikely]] {
     handle_volume_request(message, *header, body, arrival);
@@ -115,6 +119,24 @@ bool RequestRouter::handle_message(Channel& channel, const Message& message) {
     request.payload_storage = channel.take_message_buffer(body);
   }
   if (!context_.scheduler.try_defer_request(request)) start_request(request);
+  return true;
+}
+
+// As a ping, it is answered at once, and so costs no credit.
+bool RequestRouter::handle_token_request(const Message& message, const IoRequest& header,
+                                         ByteSpan payload, const ReplyTarget& reply) {
+  const auto request = consume_value<TokenRequest>(payload);
+  if (!request || !payload.empty()) return false;
+  const IoStatus status =
+      access_.check_request(header.session_id, header.volume_id, false, message.map_version);
+  if (status != IoStatus::kOk) {
+    send_reply(reply, status);
+    return true;
+  }
+  const TokenGrant grant =
+      token_server_.grant_tokens(context_.get_map(), context_.get_shard_id(), header.volume_id,
+                                 header.session_id, *request, context_.reactor.get_time());
+  if (std::byte* output = send_reply(reply, status, sizeof grant)) store_value(output, grant);
   return true;
 }
 
@@ -388,6 +410,7 @@ void RequestRouter::handle_map(const ClusterMap* previous) {
         kShardBudget / std::max<size_t>(map.list_up_nodes(NodeRole::kController).size(), 1);
   }
   access_.handle_map(map, previous);
+  token_server_.handle_map(map, previous, context_.reactor.get_time());
   if (previous == nullptr || previous->sessions != map.sessions) {
     // A recovered cache may know sessions that a map before its admission does not list yet.
     context_.cache.completions.erase_sessions([&](SessionId id) {

@@ -10,6 +10,7 @@
 #include "controller/request/recent_writes.hpp"
 #include "controller/request/request.hpp"
 #include "controller/request/scheduler.hpp"
+#include "controller/request/token_server.hpp"
 #include "wire/messenger.hpp"
 #include "wire/request_range.hpp"
 #include "wire/shard_times.hpp"
@@ -111,6 +112,9 @@ class RequestRouter final : public ScheduledRequestHandler {
 
   void handle_volume_request(const Message& message, IoRequest header, ByteSpan payload,
                              RequestArrival& arrival);
+  // Returns false if `payload` is malformed.
+  bool handle_token_request(const Message& message, const IoRequest& header, ByteSpan payload,
+                            const ReplyTarget& reply);
   // Tells the slice's home, here or elsewhere, which then delays its next move.
   void report_restarts(const IoRequest& header);
   void start_request(Request& request) override;
@@ -131,6 +135,7 @@ class RequestRouter final : public ScheduledRequestHandler {
   AccessTable access_;
   RecentWrites recent_writes_;
   ShardTimes shard_times_;
+  TokenServer token_server_;
 };
 
 }  // namespace symblock

@@ -116,6 +116,9 @@
 - [Maps of unfinished handshakes escaped a host's memory limit](handshake-memory.md)
 - [A controller's heap after many deletions](heap-after-deletions.md)
 - [A light volume beside a heavy one](heavy-volumes.md)
+- [Rate limits of volumes](volume-limits.md)
+- [Weights, and why fair queues did not replace the credit rules](volume-weights.md)
+- [A long round trip, and a forwarder's full link](slow-paths.md)
 - [Waiting writes kept a host's memory from its other requests](host-memory-eviction.md)
 - [Long steps of shards and hosts](long-steps.md)
 - [Steps that grew with the cache](steps-of-large-caches.md)

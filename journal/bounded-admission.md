@@ -99,6 +99,5 @@ kept their rates within the noise of 15%.
 - Two slow hosts that each send a 32 MiB write hold the class of large writes for as long as that takes.
 - Requests that a shard has forwarded, and flushes, cannot be returned. A stalled home can hold 8 MiB, divided by the number of
   controllers, and one request in each forwarder.
-- A forwarder whose link to the home is full refuses requests of any size, and gives them no turn.
 - The classes are not sized for all being full at once beside an idle heap of 125 MiB.
 - Pool shards that stall one after another can each take a class's worth of overdue writes.

@@ -63,7 +63,7 @@ struct ClientLoad {
   float bytes = 0;
   // Only for a volume.
   float replies = 0;
-  float reply_seconds = 0;  // The sum of their latencies.
+  float reply_seconds = 0;         // The sum of their latencies.
   float throttled_operations = 0;  // Those with kIoWasThrottled. Also for a session.
 
   [[nodiscard]] float get_mean_latency() const { return replies > 0 ? reply_seconds / replies : 0; }

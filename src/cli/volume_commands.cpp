@@ -55,8 +55,9 @@ void accept_none(CLI::Option* option) {
 }
 
 void add_set_command(CLI::App& noun, CommandOptions& client) {
-  const auto [command, change] = add_operation_command(
-      noun, "set", "Change the policy or the limits of volumes, all or none", client, change_volumes);
+  const auto [command, change] =
+      add_operation_command(noun, "set", "Change the policy or the limits of volumes, all or none",
+                            client, change_volumes);
   command.add_option("NAME", change.names, "The volumes")->required();
   CLI::App& settings = *command.add_option_group("Settings")->require_option();
   add_policy_option(settings, change.policy);
@@ -65,9 +66,9 @@ void add_set_command(CLI::App& noun, CommandOptions& client) {
                   .add_option("--max-iops", limits.max_iops,
                               "Reads, writes and trims per second, of all hosts together, or none")
                   ->check(CLI::Range(uint64_t{0}, kMaxIopsLimit).description("")));
-  accept_none(accept_size(
-      settings.add_option("--max-bandwidth", limits.max_bandwidth,
-                          "Bytes read and written per second, such as 100M, or none")));
+  accept_none(
+      accept_size(settings.add_option("--max-bandwidth", limits.max_bandwidth,
+                                      "Bytes read and written per second, such as 100M, or none")));
   accept_duration(settings.add_option(
       "--burst", limits.burst_nanoseconds,
       "An idle volume saves up to this much time of its limits, such as 10s (default: 0s)"));

@@ -37,7 +37,9 @@ bool is_library_session(const ClusterMap& map, SessionId id) {
 }  // namespace
 
 // Cuts requests into operations, numbers the writes, and interprets the replies.
-class Client::Implementation final : private RouterHandler, private CompletionHandler, private VolumeLimiter::Handler {
+class Client::Implementation final : private RouterHandler,
+                                     private CompletionHandler,
+                                     private VolumeLimiter::Handler {
  public:
   Implementation(Reactor& reactor, MapStore& store, Identity identity, SessionId session_id,
                  const ClientOptions& options)

@@ -234,7 +234,9 @@ void Router::send_operation(Link& link, Flow& flow, bool has_reservation) {
       operation.length > (link.needs_reservations ? kMaxUnreservedLength : kMaxSpeculativeLength);
   const uint16_t flags = (has_reservation ? kIoHasReservation : 0) |
                          (needs_reservation ? kIoNeedsReservation : 0) | operation.get_flags() |
-                         flow.get_flags() | (operation.request->progress.was_throttled ? kIoWasThrottled : 0) | (link.is_full() ? kIoNeedsConnectionCredit : 0);
+                         flow.get_flags() |
+                         (operation.request->progress.was_throttled ? kIoWasThrottled : 0) |
+                         (link.is_full() ? kIoNeedsConnectionCredit : 0);
   IoRequest header{.tag = attempt.tag,
                    .session_id = session_id_,
                    .request_id = operation.request_id,

@@ -56,9 +56,9 @@ class VolumeLimiter final : private CompletionHandler {
     std::array<double, kTokenKinds.size()> recent_use{};
     Timestamp use_time{};
     TokenExchange exchange;
-    bool is_acquiring = false;   // `exchange` is unanswered.
-    bool has_grant = false;      // Its grant waits for `alarm`.
-    bool is_throttled = false;   // The last grant was delayed, and requests were waiting for it.
+    bool is_acquiring = false;  // `exchange` is unanswered.
+    bool has_grant = false;     // Its grant waits for `alarm`.
+    bool is_throttled = false;  // The last grant was delayed, and requests were waiting for it.
     std::unique_ptr<Alarm> alarm;
   };
 

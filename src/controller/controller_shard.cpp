@@ -211,10 +211,12 @@ class ControllerShard::Implementation final : public MessageHandler {
     const auto& homes = context_.slices.get_homes();
     if (std::exchange(context_.has_lost_requester, false)) {
       for (SliceHome* home : homes) home->get_executor().drop_disconnected_requests();
-      context_.scheduler.for_each_deferred_request([this](Request& request) {
+      const auto drop_if_disconnected = [this](Request& request) {
         if (!context_.admission.is_connected(request.reply))
           context_.router.release_request(request);
-      });
+      };
+      context_.scheduler.for_each_deferred_request(drop_if_disconnected);
+      context_.router.for_each_unforwarded_request(drop_if_disconnected);
     }
     for (const HomePointer& home : std::exchange(context_.ticking_homes, {})) {
       if (!home->is_closed()) home->handle_tick();

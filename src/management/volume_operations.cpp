@@ -28,6 +28,11 @@ constexpr std::array kMarkNames{"clear", "set", "clearing"};
 
 Json describe_limit(uint64_t rate) { return rate != 0 ? Json(rate) : Json(); }
 
+Json describe_throttling(const Volume& volume, VolumeUsage& usage) {
+  if (!volume.limits.has_rate_limit()) return 0;
+  return usage.throttled_percents ? Json((*usage.throttled_percents)[volume.id]) : Json();
+}
+
 Json describe_volume(const Volume& volume, const HealthSummary& summary, VolumeUsage& usage) {
   const bool is_lost = std::ranges::count(summary.lost_volumes, volume.id) > 0;
   const auto get_bytes = [&](VolumeId key) {
@@ -43,7 +48,7 @@ Json describe_volume(const Volume& volume, const HealthSummary& summary, VolumeU
           {"max_bandwidth_bytes", describe_limit(volume.limits.max_bandwidth)},
           {"burst_seconds", static_cast<double>(volume.limits.burst_nanoseconds) / 1e9},
           {"weight", volume.limits.weight},
-          {"throttled_percent", usage.throttled_percents ? Json((*usage.throttled_percents)[volume.id]) : Json()},
+          {"throttled_percent", describe_throttling(volume, usage)},
           {"dirty_mark", kMarkNames.at(static_cast<size_t>(volume.mark))},
           {"has_lost_data", is_lost},
           {"read_write_hosts", usage.read_write_hosts[volume.id]},

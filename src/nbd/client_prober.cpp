@@ -150,8 +150,7 @@ bool ClientProber::send_probe() {
   });
   // Another request's reply would be a probe too, but a throttled one's may take minutes.
   const auto is_blocked = [&](const Request& request) {
-    return is_challenged(request) ||
-           (request.is_throttled() && is_rule_enabled("nbd.probe_ignores_throttled"));
+    return is_challenged(request) || request.is_throttled();
   };
   if (next_request == requests_.end() && std::ranges::all_of(requests_, is_blocked)) {
     next_request = std::ranges::find_if(requests_, is_challenged);

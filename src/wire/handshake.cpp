@@ -41,9 +41,13 @@ int get_refusal_error(RefusalCode code) {
 
 ChannelState& Handshake::add_channel(bool is_outgoing) {
   ChannelState& channel = channels_.add_channel(is_outgoing);
+  start_timeout(channel);
+  return channel;
+}
+
+void Handshake::start_timeout(ChannelState& channel) {
   channel.handshake.timer =
       channels_.add_timeout(channel, options_.handshake_timeout, "the handshake");
-  return channel;
 }
 
 ChannelState& Handshake::open_channel(const Endpoint& endpoint, ShardId target,
@@ -84,6 +88,10 @@ bool Handshake::handle_frame(ChannelState& channel, const FrameHeader& header, B
     case MessageType::kHello:
       return is_unidentified && !channel.is_outgoing() && handle_hello(channel, header, body);
     case MessageType::kChallenge:
+      // The connection and the challenge have taken two round trips, and the proof takes a third.
+      if (expects_challenge && is_rule_enabled("messenger.restart_handshake_timeout")) {
+        start_timeout(channel);
+      }
       return expects_challenge && authenticator_.handle_challenge(channel, body);
     case MessageType::kProof:
       return channel.phase == ChannelPhase::kAuthenticating && handle_proof(channel, body);

@@ -52,6 +52,7 @@ class Handshake {
   };
 
   ChannelState& add_channel(bool is_outgoing);
+  void start_timeout(ChannelState& channel);
   // Sends a HandshakeHeader, `request` and this process's name. Returns the frame's body.
   ByteSpan send_identity(ChannelState& channel, MessageType type, ByteSpan request);
   bool handle_hello(ChannelState& channel, const FrameHeader& header, ByteSpan body);

@@ -23,7 +23,7 @@ COMMAND_LINES = """
     volume create disk --size 1M
     volume list
     volume show disk
-    volume set disk --policy write-through
+    volume set disk --policy write-through --max-iops 100000
     volume resize disk --size 2M
     volume locate disk 0
     volume attach disk

@@ -42,7 +42,16 @@ def test_dashboard_queries_are_valid(tmp_path):
 
 
 def test_rules_dashboard_and_documentation_match_the_served_metrics(start_cluster):
-    texts = scrape_nodes(start_cluster(nvme="true"))
+    cluster = start_cluster(nvme="true")
+    cluster.create_volume("disk", MIB)
+    disk = open_disk(cluster, "disk")
+
+    def scrape_active_nodes():
+        disk.read(BLOCK_SIZE)
+        texts = scrape_nodes(cluster)
+        return texts if any('volume="disk"' in text for text in texts.values()) else None
+
+    texts = wait_until(scrape_active_nodes, "the metrics of a volume")
     assert len(texts) == 7
     for text in texts.values():
         run_tool("promtool", "check", "metrics", input=text)

@@ -1,6 +1,8 @@
 #include "controller/request/credit_table.hpp"
 
 #include <algorithm>
+#include <map>
+#include <set>
 #include <utility>
 
 #include "base/test_hooks.hpp"
@@ -29,6 +31,7 @@ bool CreditTable::update_flow(const ReplyTarget& target, const IoRequest& header
                               uint32_t connection_cost) {
   FlowState& flow = flows_[FlowKey(target)];
   flow.outstanding_cost = std::min(header.outstanding_cost, kMaxFlowCredit);
+  flow.request_cost = target.cost;
   flow.request_tick = tick_;
   if ((header.outstanding_cost > target.cost || (header.flags & kIoHasBacklog) != 0) &&
       !std::exchange(flow.is_competing, true)) {
@@ -56,8 +59,10 @@ uint32_t CreditTable::compute_credit(const ReplyTarget& target, uint32_t connect
   const uint32_t competitor_count =
       flow.is_competing ? competing_flow_counts_.at(target.volume_id) : 0;
   const bool is_flood = may_be_flooded_ && competitor_count >= kMinFloodFlowCount;
+  const bool is_weighted =
+      credit_per_weight_ != 0 && flow.is_competing && !is_flood && is_heavy(target.volume_id);
   // A light volume's request waits for three batches, and behind the mirror link's records.
-  if (flow.is_competing && !is_flood && light_volume_tick_count_ != 0 &&
+  if (flow.is_competing && !is_flood && !is_weighted && light_volume_tick_count_ != 0 &&
       is_heavy(target.volume_id) && is_rule_enabled("limit_heavy_volumes")) {
     const size_t flow_count = heavy_volumes_.count_hot_keys() * competitor_count;
     return std::max(static_cast<uint32_t>(kHeavyVolumeBudget / flow_count), kInitialCredit);
@@ -71,7 +76,10 @@ uint32_t CreditTable::compute_credit(const ReplyTarget& target, uint32_t connect
                           kGrowthFactor * std::max(flow.outstanding_cost, kInitialCredit));
   const uint32_t held_credit =
       std::min({kHeldBudget / divisor, flow.outstanding_cost, connection_cost});
-  return std::min(transit_credit + held_credit, kMaxFlowCredit);
+  const uint32_t credit = std::min(transit_credit + held_credit, kMaxFlowCredit);
+  if (!is_weighted) return credit;
+  const double share = credit_per_weight_ * get_weight(target.volume_id) / competitor_count;
+  return static_cast<uint32_t>(std::min<double>(std::max<double>(share, kInitialCredit), credit));
 }
 
 void CreditTable::update_connection(uint64_t channel_id) {
@@ -104,6 +112,29 @@ void CreditTable::handle_tick() {
   transit_budget_ =
       std::clamp<uint64_t>(std::exchange(answered_cost_, 0), kShardBudget, kMaxTransitBudget);
   erase_idle_entries();
+  credit_per_weight_ = compute_credit_per_weight();
+}
+
+// A saturated shard serves its flows in proportion to their bytes in flight. A flow can always send
+// one request and kInitialCredit, so that is the share of the volume with the lowest weight.
+double CreditTable::compute_credit_per_weight() const {
+  if (limits_ == nullptr || heavy_volumes_.count_hot_keys() < 2) return 0;
+  std::map<VolumeId, double> min_credits;
+  for (const auto& [key, flow] : flows_) {
+    if (!flow.is_competing || !is_heavy(key.volume_id)) continue;
+    min_credits[key.volume_id] += std::max(flow.request_cost, kInitialCredit);
+  }
+  std::set<uint32_t> weights;
+  double total_weight = 0;
+  double credit_per_weight = 0;
+  for (const auto& [volume_id, min_credit] : min_credits) {
+    const uint32_t weight = get_weight(volume_id);
+    weights.insert(weight);
+    total_weight += weight;
+    credit_per_weight = std::max(credit_per_weight, min_credit / weight);
+  }
+  if (weights.size() < 2 || !is_rule_enabled("weigh_credits")) return 0;
+  return std::max(credit_per_weight, kHeavyVolumeBudget / total_weight);
 }
 
 void CreditTable::erase_idle_entries() {

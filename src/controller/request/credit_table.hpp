@@ -8,6 +8,7 @@
 #include "base/hash.hpp"
 #include "cache/shard_cache.hpp"
 #include "controller/request/hot_key_detector.hpp"
+#include "map/cluster_map.hpp"
 #include "wire/io_messages.hpp"
 
 namespace symblock {
@@ -17,7 +18,8 @@ namespace symblock {
 class CreditTable {
  public:
   static constexpr uint32_t kHeavyVolumeRate = 32 * kExtentSize;  // Per second.
-  // For all heavy volumes together, while a light one is active. It bounds the length of a batch.
+  // For all heavy volumes together, while a light one is active or their weights differ. It bounds
+  // the length of a batch.
   static constexpr uint32_t kHeavyVolumeBudget = 64 * kBlockSize;
 
   static bool exceeds_initial_credit(const IoRequest& header) {
@@ -35,6 +37,12 @@ class CreditTable {
     if (light_volume_tick_count_ != kLightVolumeTickCount && !is_heavy(volume_id)) {
       light_volume_tick_count_ = kLightVolumeTickCount;
     }
+  }
+
+  void set_limits(EntryTable<VolumeId, VolumeLimits> limits) { limits_ = std::move(limits); }
+  [[nodiscard]] uint32_t get_weight(VolumeId volume_id) const {
+    const VolumeLimits* limits = limits_ != nullptr ? limits_->find_value(volume_id) : nullptr;
+    return limits != nullptr ? limits->weight : kDefaultVolumeWeight;
   }
 
   void add_request(uint32_t cost) { held_cost_ += cost; }
@@ -74,6 +82,7 @@ class CreditTable {
 
   struct FlowState {
     uint32_t outstanding_cost = 0;  // As last reported.
+    uint32_t request_cost = 0;      // Of that request.
     uint32_t request_tick = 0;
     bool is_competing = false;  // It has had several requests at once.
   };
@@ -85,6 +94,7 @@ class CreditTable {
 
   [[nodiscard]] uint32_t compute_credit(const ReplyTarget& target, uint32_t connection_cost) const;
   void erase_idle_entries();
+  [[nodiscard]] double compute_credit_per_weight() const;
 
   uint64_t held_cost_ = 0;
   uint64_t answered_cost_ = 0;  // Since the last update of transit_budget_.
@@ -96,6 +106,8 @@ class CreditTable {
   uint64_t flood_load_ = 0;  // Its part from volumes with enough flows for a flood.
   bool may_be_flooded_ = true;
   bool is_congested_ = false;
+  double credit_per_weight_ = 0;  // 0 unless heavy volumes with different weights compete.
+  EntryTable<VolumeId, VolumeLimits> limits_;
   tsl::robin_map<uint64_t, ConnectionState, IntegerHash> connections_;  // By channel ID.
   tsl::robin_map<FlowKey, FlowState, FlowKeyHash> flows_;
   tsl::robin_map<VolumeId, uint32_t, IntegerHash> competing_flow_counts_;

@@ -1,5 +1,5 @@
-// A queue in which every volume gets the same sum of get_queue_cost (self-clocked fair queueing).
-// The items of one volume stay in order.
+// A queue in which each volume's sum of get_queue_cost is proportional to its weight (self-clocked
+// fair queueing). The items of one volume stay in order.
 #pragma once
 
 #include <algorithm>
@@ -7,6 +7,7 @@
 #include <map>
 
 #include "controller/request/request.hpp"
+#include "map/volume_limits.hpp"
 
 namespace symblock {
 
@@ -18,29 +19,32 @@ class FairQueue {
  public:
   [[nodiscard]] bool empty() const { return finish_times_.empty(); }
   [[nodiscard]] bool has_volume(VolumeId volume_id) const { return queues_.contains(volume_id); }
-  [[nodiscard]] Item& front() const { return finish_times_.begin()->second->front(); }
+  [[nodiscard]] Item& front() const { return finish_times_.begin()->second->items.front(); }
 
   [[nodiscard]] bool has_matching_item(VolumeId volume_id, auto&& is_matching) const {
     const auto entry = queues_.find(volume_id);
-    return entry != queues_.end() && std::ranges::any_of(entry->second, is_matching);
+    return entry != queues_.end() && std::ranges::any_of(entry->second.items, is_matching);
   }
 
-  void push(Item& item) {
+  void push(Item& item, uint32_t weight = kDefaultVolumeWeight) {
     Queue& queue = queues_[get_queue_volume(item)];
-    if (queue.empty()) finish_times_.emplace(virtual_time_ + get_queue_cost(item), &queue);
-    queue.push_back(item);
+    queue.weight = weight;
+    queue.items.push_back(item);
+    if (&queue.items.front() != &item) return;
+    finish_times_.emplace(virtual_time_ + queue.get_service_time(), &queue);
   }
 
   Item& pop() {
     auto entry = finish_times_.extract(finish_times_.begin());
     virtual_time_ = entry.key();
     Queue& queue = *entry.mapped();
-    Item& item = queue.front();
-    queue.pop_front();
-    if (queue.empty()) {
+    Item& item = queue.items.front();
+    queue.items.pop_front();
+    if (queue.items.empty()) {
       queues_.erase(get_queue_volume(item));
+      if (queues_.empty()) virtual_time_ = 0;
     } else {
-      entry.key() += get_queue_cost(queue.front());
+      entry.key() += queue.get_service_time();
       finish_times_.insert(std::move(entry));
     }
     return item;
@@ -49,14 +53,23 @@ class FairQueue {
   // Calls `visit(Item&)` for each item. `visit` may unlink that item.
   void for_each_item(auto&& visit) {
     for (auto& [volume_id, queue] : queues_) {
-      for (auto position = queue.begin(); position != queue.end();) visit(*position++);
+      auto& items = queue.items;
+      for (auto position = items.begin(); position != items.end();) visit(*position++);
     }
-    std::erase_if(finish_times_, [](const auto& entry) { return entry.second->empty(); });
-    std::erase_if(queues_, [](const auto& entry) { return entry.second.empty(); });
+    std::erase_if(finish_times_, [](const auto& entry) { return entry.second->items.empty(); });
+    std::erase_if(queues_, [](const auto& entry) { return entry.second.items.empty(); });
   }
 
  private:
-  using Queue = IntrusiveList<Item, &Item::queue_hook>;
+  struct Queue {
+    // Of the first item, in virtual time.
+    [[nodiscard]] uint64_t get_service_time() const {
+      return uint64_t{get_queue_cost(items.front())} * kMaxVolumeWeight / weight;
+    }
+
+    IntrusiveList<Item, &Item::queue_hook> items;
+    uint32_t weight = kDefaultVolumeWeight;
+  };
 
   uint64_t virtual_time_ = 0;
   std::map<VolumeId, Queue> queues_;

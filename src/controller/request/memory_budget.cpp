@@ -98,7 +98,7 @@ bool MemoryBudget::can_admit_above_shared_size(Pool& pool, const MemoryAccount& 
 }
 
 bool MemoryBudget::try_add_ticket(MemoryAccount& account, const ReplyTarget& reply,
-                                  Reservation reservation) {
+                                  Reservation reservation, uint32_t weight) {
   Pool& pool = get_pool(reservation.memory_class);
   if ((ticket_count_ >= kMaxTicketCount && !account.tickets.empty()) ||
       is_volume_limited(pool, reply.volume_id, reservation.size)) {
@@ -111,7 +111,7 @@ bool MemoryBudget::try_add_ticket(MemoryAccount& account, const ReplyTarget& rep
   ticket.reservation = reservation;
   ticket.reservation.has_waited = 1;
   account.tickets.push_back(ticket);
-  pool.tickets.push(ticket);
+  pool.tickets.push(ticket, weight);
   pool.is_blocked = true;
   ++ticket_count_;
   return true;

@@ -88,7 +88,8 @@ class MemoryBudget {
            can_admit_above_shared_size(pool, account, reservation.size, header);
   }
   // Returns false if the request must get kRetry instead.
-  bool try_add_ticket(MemoryAccount& account, const ReplyTarget& reply, Reservation reservation);
+  bool try_add_ticket(MemoryAccount& account, const ReplyTarget& reply, Reservation reservation,
+                      uint32_t weight = kDefaultVolumeWeight);
   // Frees the memory of `reservation`. Returns false if the account has less in `stage`.
   bool try_take_memory(MemoryAccount& account, const Reservation& reservation,
                        MemoryAccount::Stage stage);

@@ -214,7 +214,8 @@ bool RequestAdmission::charge_request(const IoRequest& header, RequestArrival& a
   if (reservation.memory_class == MemoryClass::kNone) return true;
   if (!arrival.has_memory && !budget_.can_admit(account, reservation, header)) [[unlikely]] {
     // Another shard keeps no payload to send again, so its host or its intent repeats the request.
-    if (!requester.is_host || !budget_.try_add_ticket(account, reply, reservation)) {
+    const uint32_t weight = context_.scheduler.get_credits().get_weight(header.volume_id);
+    if (!requester.is_host || !budget_.try_add_ticket(account, reply, reservation, weight)) {
       record_probe("controller.request_not_admitted");
       if (!requester.is_host) context_.router.advance_logical_time();
       context_.router.send_reply(reply, IoStatus::kRetry);
@@ -263,6 +264,7 @@ void RequestAdmission::close_stalled_channel(Channel& channel) {
 
 void RequestAdmission::for_each_waiting_request(const std::function<void(Request&)>& visit) {
   context_.scheduler.for_each_deferred_request(visit);
+  context_.router.for_each_unforwarded_request(visit);
   for (Request& request : context_.router.get_requests()) {
     if (request.age_hook.is_linked() || (request.hold && HeldWrites::is_suspended(request)) ||
         (is_fetching(request) && request.is_read_only())) {

@@ -265,6 +265,7 @@ bool RequestRouter::is_mirror_busy(const Request& request) const {
 }
 
 void RequestRouter::finish_batch() {
+  if (!forward_queues_.empty()) advance_forward_queues();
   if (context_.scheduler.finish_batch()) context_.request_batch();
   context_.combiner.finish_batch();
 }
@@ -288,7 +289,54 @@ void RequestRouter::route_request(Request& request) {
   }
 }
 
+bool RequestRouter::is_link_full(ShardId home) const {
+  return context_.get_peer_link(home).get_request_bytes() > max_forwarded_bytes_;
+}
+
+// A refused request would lose each free byte to those that arrive more often.
 void RequestRouter::forward_request(Request& request) {
+  const auto& home = context_.get_map().get_slice(request.key).home;
+  if (!home || request.is_part() || request.header.hop_count >= kMaxHopCount ||
+      !(forward_queues_.contains(home->shard) || is_link_full(home->shard)) ||
+      !is_rule_enabled("forward_in_turn")) {
+    return send_forwarded_request(request);
+  }
+  const uint32_t weight = context_.scheduler.get_credits().get_weight(request.header.volume_id);
+  if (!forward_queues_[home->shard].try_push(request, weight)) {
+    finish_request(request, IoStatus::kRetry);
+  }
+}
+
+void RequestRouter::advance_forward_queues() {
+  if (std::exchange(are_forward_queues_stale_, false)) {
+    RequestQueue moved_requests;
+    for (auto& [shard, queue] : forward_queues_) {
+      queue.for_each_request([&, old_home = shard](Request& request) {
+        const auto& home = context_.get_map().get_slice(request.key).home;
+        if (home && home->shard == old_home) return;
+        request.queue_hook.unlink();
+        moved_requests.push_back(request);
+      });
+    }
+    while (!moved_requests.empty()) {
+      Request& request = moved_requests.front();
+      moved_requests.pop_front();
+      context_.admission.is_connected(request.reply) ? route_request(request)
+                                                     : release_request(request);
+    }
+  }
+  for (auto entry = forward_queues_.begin(); entry != forward_queues_.end();) {
+    auto& [home, queue] = *entry;
+    while (!queue.empty() && !is_link_full(home)) {
+      Request& request = queue.pop();
+      context_.admission.is_connected(request.reply) ? send_forwarded_request(request)
+                                                     : release_request(request);
+    }
+    entry = queue.empty() ? forward_queues_.erase(entry) : std::next(entry);
+  }
+}
+
+void RequestRouter::send_forwarded_request(Request& request) {
   const IoStatus status = send_to_home(
       request, request.header, [this, target = request.reply](const IoReply& reply, ByteSpan body) {
         relay_reply(target, reply, body);
@@ -313,8 +361,8 @@ IoStatus RequestRouter::send_to_home(const Request& request, IoRequest header,
        is_rule_enabled("refuse_before_mirror"))) {
     return IoStatus::kRetry;
   }
+  if (is_link_full(home->shard)) return IoStatus::kRetry;
   PeerLink& link = context_.get_peer_link(home->shard);
-  if (link.get_request_bytes() > max_forwarded_bytes_) return IoStatus::kRetry;
   ++header.hop_count;
   std::byte* output = link.send_request(MessageType::kIoRequest, header, request.payload.size(),
                                         std::move(callback), request.reply);
@@ -410,6 +458,8 @@ void RequestRouter::handle_map(const ClusterMap* previous) {
         kShardBudget / std::max<size_t>(map.list_up_nodes(NodeRole::kController).size(), 1);
   }
   access_.handle_map(map, previous);
+  are_forward_queues_stale_ = true;
+  context_.scheduler.get_credits().set_limits(map.volume_limits);
   token_server_.handle_map(map, previous, context_.reactor.get_time());
   if (previous == nullptr || previous->sessions != map.sessions) {
     // A recovered cache may know sessions that a map before its admission does not list yet.

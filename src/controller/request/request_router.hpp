@@ -6,6 +6,7 @@
 #include "base/object_pool.hpp"
 #include "controller/replication/peer_link.hpp"
 #include "controller/request/access_table.hpp"
+#include "controller/request/forward_queue.hpp"
 #include "controller/request/hot_key_detector.hpp"
 #include "controller/request/recent_writes.hpp"
 #include "controller/request/request.hpp"
@@ -65,6 +66,10 @@ class RequestRouter final : public ScheduledRequestHandler {
   void finish_request(Request& request, IoStatus status);
   void release_request(Request& request);
 
+  // Calls `visit(Request&)`, which may release that request, for those that wait for a full link.
+  void for_each_unforwarded_request(auto&& visit) {
+    for (auto& [home, queue] : forward_queues_) queue.for_each_request(visit);
+  }
   // Includes released ones, which are in no queue.
   [[nodiscard]] auto& get_requests() { return requests_.get_objects(); }
   [[nodiscard]] uint64_t get_arrival_count() const { return arrival_count_; }
@@ -121,7 +126,11 @@ class RequestRouter final : public ScheduledRequestHandler {
   [[nodiscard]] bool is_space_low(const Request& request) const override;
   [[nodiscard]] bool is_mirror_busy(const Request& request) const override;
   void sample_request(Request& request);
+  [[nodiscard]] bool is_link_full(ShardId home) const;
+  // Sends `request` to its home, now or in its turn.
   void forward_request(Request& request);
+  void send_forwarded_request(Request& request);
+  void advance_forward_queues();
 
   ShardContext& context_;
   ObjectPool<Request> requests_;
@@ -130,6 +139,9 @@ class RequestRouter final : public ScheduledRequestHandler {
   HotKeyDetector<RequestRange, RequestRangeHash> hot_ranges_;
   // Per home. Hosts that time out on a flooded home must not flood it through the forwarders.
   size_t max_forwarded_bytes_ = 0;
+  // By home, the requests that wait for that limit. They hold admitted memory.
+  std::map<ShardId, ForwardQueue> forward_queues_;
+  bool are_forward_queues_stale_ = false;  // The map has changed.
   // Flat copies of the map's tables.
   tsl::robin_map<VolumeId, VolumeEntry, IntegerHash> volumes_;
   AccessTable access_;

@@ -52,7 +52,7 @@ bool Scheduler::try_defer_bulk(Request& request) {
   }
   record_probe("controller.bulk_request_deferred");
   request.retain_payload();
-  queue.push(request);
+  queue.push(request, credits_.get_weight(request.header.volume_id));
   return true;
 }
 
@@ -66,7 +66,7 @@ bool Scheduler::try_defer_unlock(Request& request) {
     return false;
   }
   request.retain_payload();
-  reads_and_parts_.push(request);
+  reads_and_parts_.push(request, credits_.get_weight(request.header.volume_id));
   return true;
 }
 

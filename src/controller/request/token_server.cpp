@@ -70,8 +70,8 @@ TokenGrant TokenServer::grant_tokens(const ClusterMap& map, ShardId own_shard, V
                    std::clamp<int64_t>(request.required[kind], 1, kMaxRequestTokens[kind]));
       grant.tokens[kind] = std::min(request.desired[kind], max_count);
       due_time = std::max(due_time, empty_time);
-      empty_time += std::chrono::ceil<Duration>(
-          Seconds(static_cast<double>(grant.tokens[kind]) / rate));
+      empty_time +=
+          std::chrono::ceil<Duration>(Seconds(static_cast<double>(grant.tokens[kind]) / rate));
     }
   }
   grant.delay_nanoseconds = (due_time - now).count();

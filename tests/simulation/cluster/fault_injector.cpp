@@ -51,6 +51,7 @@ const std::vector<FaultInjector::FaultKind>& FaultInjector::get_common_kinds() {
       {"fault.drain_node", kTolerated, 3, &Self::drain_node},
       {"fault.remove_node", kMultiple, 6, &Self::remove_node},
       {"fault.stop_cluster", kStalling, 3, &Self::stop_cluster},
+      {"fault.limit_volume", kStalling, 3, &Self::limit_volume},
       {"fault.shut_down_node", kTolerated, 6, &Self::shut_down_node},
       {"fault.shut_down_several_nodes", kMultiple, 3, &Self::shut_down_several_nodes},
       {"fault.interrupt_shutdown_destage", kMultiple, 6, &Self::interrupt_shutdown_destage},

@@ -166,6 +166,7 @@ class FaultInjector {
   Undo drain_node();
   Undo remove_node();
   Undo stop_cluster();
+  Undo limit_volume();
   Undo shut_down_node();
   Undo shut_down_several_nodes();
   Undo shut_down_site();

@@ -55,6 +55,18 @@ FaultInjector::Undo FaultInjector::stop_cluster() {
                              {.operation = AdminOperation::kResumeCluster});
 }
 
+// The fault's end raises the limits, so that the rest of the run still uses tokens.
+FaultInjector::Undo FaultInjector::limit_volume() {
+  AdminRequest request{.operation = AdminOperation::kSetVolumeLimits,
+                       .names = {random_.draw_element(workload_.get_volumes()).name}};
+  AdminRequest inverse = request;
+  request.limits = {.max_iops = random_.draw_value<uint64_t>({0, 100, 2000}),
+                    .max_bandwidth = random_.draw_value<uint64_t>({0, 16 << 20}),
+                    .weight = random_.draw_value<uint32_t>({1, 100, 1000})};
+  inverse.limits = {.max_iops = random_.draw_value<uint64_t>({0, 100'000}), .max_bandwidth = 0};
+  return submit_with_inverse(std::move(request), std::move(inverse));
+}
+
 // The end of the fault is a second signal, which may interrupt any step of the shutdown.
 FaultInjector::Undo FaultInjector::shut_down_node() {
   SimulatedNode& node = draw_node();

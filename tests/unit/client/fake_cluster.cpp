@@ -9,6 +9,7 @@
 #include "map/map_format.hpp"
 #include "wire/extent_list.hpp"
 #include "wire/reservation.hpp"
+#include "wire/token_messages.hpp"
 
 namespace symblock::fake {
 namespace {
@@ -290,6 +291,17 @@ ByteVector Cluster::execute(const ReceivedRequest& request) {
       --marked_read_count;
       store_value(reply.data(), ~load_value<uint32_t>(reply.data()));
     }
+    return reply;
+  }
+  if (header.operation == IoOperation::kAcquireTokens) {
+    TokenGrant grant{.tokens = {1, 0}, .limits_version = get_map()->version};
+    if (prompt_grant_count != 0) {
+      --prompt_grant_count;
+    } else {
+      grant.delay_nanoseconds = Duration(std::chrono::hours(1)).count();
+    }
+    ByteVector reply(sizeof grant);
+    store_value(reply.data(), grant);
     return reply;
   }
   if (header.operation == IoOperation::kListExtents) {

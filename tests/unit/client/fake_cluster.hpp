@@ -65,6 +65,7 @@ class Cluster {
   uint32_t marked_read_count = 0;    // Likewise, whose first block is marked as damaged.
   uint32_t credit = kMaxFlowCredit;  // In every reply.
   ShardTime shard_time = 0;          // In every final reply.
+  uint32_t prompt_grant_count = 0;   // The next grants, of one token each. Later ones take an hour.
   bool is_announcing = true;
   bool is_admin_available = true;
   std::set<AdminOperation> ignored_operations;

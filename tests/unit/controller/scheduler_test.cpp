@@ -59,6 +59,19 @@ TEST_F(SchedulerTest, BatchLimitsOnlyBulkRequests) {
   }
 }
 
+TEST_F(SchedulerTest, VolumesGetBulkBlocksInProportionToTheirWeights) {
+  PersistentMap<VolumeId, VolumeLimits> limits;
+  limits.insert_or_assign(2, {.weight = 3 * kDefaultVolumeWeight});
+  scheduler.get_credits().set_limits(std::make_shared<const decltype(limits)>(limits));
+  has_busy_mirror = true;
+  submit_requests(100, 1, kWrite, kLimit);
+  submit_requests(400, 2, kWrite, kLimit / 4);
+  has_busy_mirror = false;
+  for (int batch = 0; batch < 40; ++batch) scheduler.finish_batch();
+  EXPECT_NEAR(started_block_counts[2], 3 * started_block_counts[1], 3 * kLimit);
+  EXPECT_GE(started_block_counts[1], 9 * kLimit);
+}
+
 TEST_F(SchedulerTest, BulkLimitsAreHigherWithoutSmallRequests) {
   for (uint32_t tick = 0; tick < Scheduler::kBulkOnlyTickCount; ++tick) scheduler.handle_tick();
   submit_requests(20, 1, kWrite, kLimit);

@@ -1,5 +1,6 @@
 // Probes of a TCP connection, which has only the bytes of its next reply for them.
 #include "base/test_hooks.hpp"
+#include "map/volume_limits.hpp"
 #include "unit/nbd/nbd_fixture.hpp"
 
 namespace symblock::nbd {
@@ -157,6 +158,19 @@ TEST_F(ClientProberTest, SingleWriteSurvivesFourteenChallenges) {
     send_write(structured_client, 0, 14, flags);
     EXPECT_THAT(structured_client.receive_chunk(), testing::Pair(kChunkNone, ""));
   }
+}
+
+TEST_F(ClientProberTest, ThrottledWriteDelaysNoProbeOfAFuaWrite) {
+  cluster.edit_map([](MapEditor& editor) {
+    ASSERT_TRUE(set_volume_limits(editor, std::vector<std::string>{"volume"}, {.max_iops = 1}));
+  });
+  cluster.prompt_grant_count = 1;
+  RawClient& limited_client = open_export();
+  challenge_counts[1] = 14;
+  limited_client.send_command(kCommandWrite, kBlockSize, 512, std::string(512, 'b'), kFlagFua);
+  send_write(limited_client, 2, 0);
+  EXPECT_TRUE(is_written(1));
+  EXPECT_FALSE(is_written(2));
 }
 
 TEST_F(ClientProberTest, WriteWithoutAByteForItsProbeClosesTheConnection) {

@@ -15,8 +15,8 @@
 #include "map/audit_entry.hpp"
 #include "map/cluster_map.hpp"
 #include "map/host_transitions.hpp"
-#include "security/credential.hpp"
 #include "map/volume_limits.hpp"
+#include "security/credential.hpp"
 #include "shard/revoked_write.hpp"
 #include "shard/shard_counters.hpp"
 

@@ -1,6 +1,8 @@
 #include "io/datagram_input.hpp"
 
 #include <poll.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <utility>
@@ -38,9 +40,10 @@ class DatagramInput::Batch {
   [[nodiscard]] bool is_full() const { return count_ == entries_.size(); }
 
   bool read_socket(Socket& socket) {
-    const int count = recvmmsg(socket.descriptor.get(), &messages_[count_],
+    // glibc's wrapper is a cancellation point, which takes two atomic operations.
+    const long count = syscall(SYS_recvmmsg, socket.descriptor.get(), &messages_[count_],
                                entries_.size() - count_, MSG_DONTWAIT, nullptr);
-    for (int index = 0; index < count; ++index) entries_[count_++].socket = &socket;
+    for (long index = 0; index < count; ++index) entries_[count_++].socket = &socket;
     return count > 0;
   }
 

@@ -6,11 +6,11 @@
 
 namespace symblock {
 
-void PostedTasks::add_task(Reactor::Task task, bool needs_wakeup) {
+void PostedTasks::add_task(Reactor::Task task) {
   // The signal is sent under the lock, because the task may lead to this object's destruction.
   const std::scoped_lock lock(mutex_);
   tasks_.push_back(std::move(task));
-  if (!has_tasks_.exchange(true) && needs_wakeup) eventfd_write(event_.get(), 1);
+  if (!has_tasks_.exchange(true) && is_sleeping_) eventfd_write(event_.get(), 1);
 }
 
 std::vector<Reactor::Task> PostedTasks::take_tasks() {

@@ -17,8 +17,14 @@ class PostedTasks {
  public:
   explicit PostedTasks(FileDescriptor event) : event_(std::move(event)) {}
 
-  // `needs_wakeup` is false if the event loop checks has_tasks before it next waits.
-  void add_task(Reactor::Task task, bool needs_wakeup);
+  void add_task(Reactor::Task task);
+  // Returns false if there are tasks. Otherwise the first one until end_sleep signals the event.
+  // A loop that polls gets no signal: it would sleep on the lock that the signaling thread holds.
+  bool begin_sleep() {
+    is_sleeping_ = true;
+    return !has_tasks_;
+  }
+  void end_sleep() { is_sleeping_.store(false, std::memory_order_relaxed); }
   [[nodiscard]] bool has_tasks() const { return has_tasks_.load(std::memory_order_relaxed); }
   std::vector<Reactor::Task> take_tasks();
   // An eventfd that is never read, for edge-triggered polling.
@@ -29,6 +35,7 @@ class PostedTasks {
   std::mutex mutex_;
   std::vector<Reactor::Task> tasks_;
   std::atomic<bool> has_tasks_ = false;
+  std::atomic<bool> is_sleeping_ = false;
 };
 
 class TimerQueue {

@@ -19,8 +19,6 @@ constexpr Duration kPublicationInterval = std::chrono::milliseconds(10);
 // A shorter sched_yield does not count as contention.
 constexpr Duration kMaxYieldTime = std::chrono::microseconds(50);
 
-thread_local const UringLoop* running_loop = nullptr;
-
 Timestamp read_clock() { return std::chrono::steady_clock::now().time_since_epoch(); }
 
 long count_preemptions() {
@@ -33,21 +31,16 @@ long count_preemptions() {
 
 class UringLoop::RunningScope {
  public:
-  explicit RunningScope(UringLoop& loop)
-      : loop_(loop), outer_loop_(std::exchange(running_loop, &loop)) {
+  explicit RunningScope(UringLoop& loop) : loop_(loop) {
     SYMBLOCK_CHECK(!std::exchange(loop.is_running_, true));
     loop.batch_time_ = read_clock();
   }
   RunningScope(const RunningScope&) = delete;
   RunningScope& operator=(const RunningScope&) = delete;
-  ~RunningScope() {
-    loop_.is_running_ = false;
-    running_loop = outer_loop_;
-  }
+  ~RunningScope() { loop_.is_running_ = false; }
 
  private:
   UringLoop& loop_;
-  const UringLoop* outer_loop_;
 };
 
 Result<std::unique_ptr<UringReactor>> UringReactor::create(const UringOptions& options) {
@@ -90,7 +83,7 @@ std::unique_ptr<Alarm> UringLoop::create_alarm(Task task) {
   return timers_.create_alarm(std::move(task));
 }
 
-void UringLoop::post(Task task) { posted_tasks_.add_task(std::move(task), running_loop != this); }
+void UringLoop::post(Task task) { posted_tasks_.add_task(std::move(task)); }
 
 void UringLoop::stop() {
   post([this] { is_stopped_ = true; });
@@ -132,7 +125,8 @@ void UringLoop::wait_for_events(Duration timeout) {
     }
   }
   datagram_input_.poll_sockets();
-  ring_->collect_completions(deadline - time);
+  ring_->collect_completions(posted_tasks_.begin_sleep() ? deadline - time : Duration::zero());
+  posted_tasks_.end_sleep();
 }
 
 bool UringLoop::poll_for_events(Timestamp& time, Timestamp deadline) {

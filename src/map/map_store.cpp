@@ -1,6 +1,5 @@
 #include "map/map_store.hpp"
 
-#include <atomic>
 #include <cerrno>
 #include <utility>
 
@@ -32,7 +31,7 @@ class MapStore::Subscription final : public Registration {
 
   ~Subscription() override {
     subscriber_->is_cancelled = true;
-    const std::scoped_lock lock(store_.mutex_);
+    const std::scoped_lock lock(store_.subscriber_mutex_);
     std::erase(store_.subscribers_, subscriber_);
   }
 
@@ -44,21 +43,19 @@ class MapStore::Subscription final : public Registration {
 MapStore::MapStore(size_t history_length, MapFinder find_map)
     : history_length_(history_length), find_map_(std::move(find_map)) {}
 
-MapPointer MapStore::get_map() const {
-  const std::scoped_lock lock(mutex_);
-  return map_;
-}
+MapPointer MapStore::get_map() const { return map_; }
 
 MapVersion MapStore::get_version() const {
-  const std::scoped_lock lock(mutex_);
-  return map_ == nullptr ? 0 : map_->version;
+  const MapPointer map = get_map();
+  return map == nullptr ? 0 : map->version;
 }
 
 ByteVector MapStore::encode_update(MapVersion known_version) const {
   {
     const std::scoped_lock lock(mutex_);
-    if (map_ == nullptr || known_version >= map_->version) return {};
-    const size_t missing_count = map_->version - known_version;
+    const MapVersion version = get_version();
+    if (known_version >= version) return {};
+    const size_t missing_count = version - known_version;
     if (missing_count <= history_.size()) {
       ByteVector update;
       for (auto entry = history_.end() - missing_count; entry != history_.end(); ++entry) {
@@ -145,7 +142,7 @@ void MapStore::publish_map(MapPointer map, const EncodedMapChange& change) {
 
 void MapStore::notify_subscribers() {
   // The lock keeps each subscription, and so its reactor, alive during the post.
-  const std::scoped_lock lock(mutex_);
+  const std::scoped_lock lock(subscriber_mutex_);
   for (const auto& subscriber : subscribers_) {
     if (subscriber->is_posted.exchange(true)) continue;
     subscriber->reactor.post([subscriber] {
@@ -157,10 +154,11 @@ void MapStore::notify_subscribers() {
 
 std::optional<uint64_t> MapStore::find_hash(MapVersion version) const {
   const std::scoped_lock lock(mutex_);
-  if (map_ == nullptr || version > map_->version) return std::nullopt;
-  const size_t age = map_->version - version;
+  const MapPointer map = get_map();
+  if (map == nullptr || version > map->version) return std::nullopt;
+  const size_t age = map->version - version;
   if (age > history_.size()) return std::nullopt;
-  return age == 0 ? map_->hash : history_[history_.size() - age].base_hash;
+  return age == 0 ? map->hash : history_[history_.size() - age].base_hash;
 }
 
 Result<void> MapStore::check_history(MapHead head) const {
@@ -187,7 +185,7 @@ bool MapStore::is_fetch_claimed() const {
 }
 
 std::unique_ptr<Registration> MapStore::subscribe(Reactor& reactor, Reactor::Task task) {
-  const std::scoped_lock lock(mutex_);
+  const std::scoped_lock lock(subscriber_mutex_);
   subscribers_.push_back(std::make_shared<Subscriber>(reactor, std::move(task)));
   return std::make_unique<Subscription>(*this, subscribers_.back());
 }

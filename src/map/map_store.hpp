@@ -1,6 +1,7 @@
 // The newest map version of a process, with recent deltas for peers that are behind. Thread-safe.
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <functional>
 #include <memory>
@@ -76,11 +77,16 @@ class MapStore {
   mutable ByteVector snapshot_;
   mutable MapVersion snapshot_version_ = 0;
 
+  // Every event loop reads it at each version. One that slept on a lock would delay its requests
+  // by a millisecond (journal/map-adoption.md). It changes under mutex_.
+  std::atomic<MapPointer> map_;
+
   mutable std::mutex mutex_;
-  MapPointer map_;
   std::deque<HistoryEntry> history_;  // Consecutive versions, ending with map_.
   size_t history_size_ = 0;           // In bytes.
   std::optional<Timestamp> fetch_claim_time_;
+
+  std::mutex subscriber_mutex_;
   std::vector<std::shared_ptr<Subscriber>> subscribers_;
 };
 

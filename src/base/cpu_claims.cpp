@@ -18,12 +18,6 @@ namespace {
 // A claim is an abstract socket name, which needs no directory and ends with its process.
 constexpr std::string_view kClaimPrefix = "symblock-cpu-";
 
-void set_allowed_cpus(const std::vector<int>& cpus) {
-  cpu_set_t mask{};
-  for (const int cpu : cpus) CPU_SET(cpu, &mask);
-  sched_setaffinity(0, sizeof mask, &mask);
-}
-
 std::vector<int> list_allowed_cpus_without(const std::vector<int>& excluded_cpus) {
   std::vector<int> cpus = list_allowed_cpus();
   std::erase_if(cpus, [&](int cpu) { return std::ranges::count(excluded_cpus, cpu) != 0; });
@@ -40,6 +34,12 @@ std::vector<int> list_allowed_cpus() {
     if (CPU_ISSET(cpu, &mask)) cpus.push_back(cpu);
   }
   return cpus;
+}
+
+void set_allowed_cpus(const std::vector<int>& cpus) {
+  cpu_set_t mask{};
+  for (const int cpu : cpus) CPU_SET(cpu, &mask);
+  sched_setaffinity(0, sizeof mask, &mask);
 }
 
 void avoid_cpus(const std::vector<int>& cpus) {

@@ -9,6 +9,7 @@ namespace symblock {
 
 // Of the calling thread, in ascending order.
 std::vector<int> list_allowed_cpus();
+void set_allowed_cpus(const std::vector<int>& cpus);
 
 // Keeps the calling thread, and the threads and processes that it starts, off `cpus`.
 void avoid_cpus(const std::vector<int>& cpus);

@@ -15,7 +15,8 @@ namespace symblock {
 namespace {
 
 constexpr uint32_t kMinSlicesPerShard = 16;
-constexpr std::array kPreallocationKeys{
+constexpr std::array kOptionalBooleanKeys{
+    std::pair("pin_shards", &ClusterConfig::pins_shards),
     std::pair("preallocate_cache_images", &ClusterConfig::preallocates_cache_images),
     std::pair("preallocate_pool_files", &ClusterConfig::preallocates_pool_files),
     std::pair("preallocate_etcd_reserve", &ClusterConfig::preallocates_etcd_reserve)};
@@ -223,8 +224,7 @@ Result<ClusterConfig> load_cluster_config_without_key(const std::filesystem::pat
     read_entries(reader, "agent", config.agents, read_agent);
     reader.read_path("key_file", config.key_path);
     reader.read_boolean("trust_loopback_nbd", config.trusts_loopback_nbd);
-    reader.read_boolean("pin_shards", config.pins_shards);
-    for (const auto& [key, field] : kPreallocationKeys) {
+    for (const auto& [key, field] : kOptionalBooleanKeys) {
       if (reader.has_key(key)) reader.read_boolean(key, (config.*field).emplace());
     }
     reader.read_tables("nbd_client", [&](TableReader& table) { read_nbd_client(table, config); });
@@ -268,8 +268,7 @@ Result<void> save_cluster_config(const ClusterConfig& config, const std::filesys
     table.insert("pool_replicas", int64_t{config.pool_replica_count});
   }
   if (config.trusts_loopback_nbd) table.insert("trust_loopback_nbd", true);
-  if (!config.pins_shards) table.insert("pin_shards", false);
-  for (const auto& [key, field] : kPreallocationKeys) {
+  for (const auto& [key, field] : kOptionalBooleanKeys) {
     if (config.*field) table.insert(key, *(config.*field));
   }
   toml::array nbd_clients;

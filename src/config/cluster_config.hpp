@@ -100,7 +100,7 @@ struct ClusterConfig {
   std::map<std::string, std::string> nbd_hosts;
   // Whether NBD clients at loopback addresses that nbd_hosts omits reach every volume.
   bool trusts_loopback_nbd = false;
-  bool pins_shards = true;  // See node/cpu_placement.hpp.
+  std::optional<bool> pins_shards;  // See node/cpu_placement.hpp.
   // By default, a controller does so unless its address is a loopback one, as in a local cluster.
   std::optional<bool> preallocates_cache_images;
   // The same for the files of a pool node, and for the reserve of an etcd member.

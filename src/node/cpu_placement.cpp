@@ -37,7 +37,10 @@ std::vector<int> choose_shard_cpus(const ClusterConfig& config, const std::strin
       return {};
     }
   }
-  if (!config.pins_shards || choose_thread_count(1, UINT32_MAX) < 2 * shard_count) return {};
+  const uint32_t cpu_count = choose_thread_count(1, UINT32_MAX);
+  if (!config.pins_shards.value_or(cpu_count >= 2 * shard_count) || cpu_count <= shard_count) {
+    return {};
+  }
   std::vector<int> cpus = list_allowed_cpus();
   std::ranges::reverse(cpus);
   // Linux gives the interrupts of a disk with one queue to the highest CPU, and most others to the

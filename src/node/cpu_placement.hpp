@@ -14,8 +14,9 @@ namespace symblock {
 bool has_private_network();
 
 // Every process at `address` derives the same CPUs, as long as all have the same affinity mask.
-// Returns none if the shards would take more than half of the CPUs, or if `is_network_private` and
-// controllers have other addresses too: those may be containers that would derive the same CPUs.
+// Returns none if the shards would take more than half of the CPUs, or all with pins_shards, or if
+// `is_network_private` and controllers have other addresses too: those may be containers that would
+// derive the same CPUs.
 std::vector<int> choose_shard_cpus(const ClusterConfig& config, const std::string& address,
                                    bool is_network_private = has_private_network());
 

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "base/cpu_claims.hpp"
 #include "bench/resource_monitor.hpp"
 
 namespace symblock::bench {
@@ -29,7 +30,13 @@ LoadDriver::LoadDriver(const BenchOptions& options, ClusterAdmin& admin, Verifie
     Worker& worker = workers_.emplace_back();
     worker.load = std::make_unique<LoadThread>(index, std::move(transports[index]), verifier,
                                                history_writer, origin, seed);
-    boost::asio::post(worker.thread, [] { pthread_setname_np(pthread_self(), "hosts"); });
+    boost::asio::post(worker.thread, [index, thread_count = transports.size()] {
+      pthread_setname_np(pthread_self(), "hosts");
+      // Without a spare CPU, a thread that migrates shares one with another.
+      if (const auto cpus = list_allowed_cpus(); cpus.size() == thread_count) {
+        set_allowed_cpus({cpus[index]});
+      }
+    });
   }
 }
 

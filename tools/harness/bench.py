@@ -28,6 +28,8 @@ def run_observed_bench(cluster: Cluster, arguments: Sequence[object],
     """Returns the report. Passes on each measured window, and each line of stderr."""
     command = [str(word) for word in
                (find_binary(), "bench", "--json", "--progress", "json", *arguments)]
+    if cluster.host_cpus:
+        command = ["taskset", "--cpu-list", ",".join(map(str, cluster.host_cpus)), *command]
     messages = []
     with tempfile.TemporaryFile("w+") as output, subprocess.Popen(
             command, env=cluster.get_environment(), stdout=output, stderr=subprocess.PIPE,

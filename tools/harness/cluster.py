@@ -45,6 +45,7 @@ class ClusterOptions:
     destage_age: str | None = None
     failure_timeout: str | None = None
     nvme: str | None = None  # "true" or "false".
+    pin_shards: str | None = None  # The same.
 
     def format_arguments(self) -> list[str]:
         return [f"--{name.replace('_', '-')}={value}"
@@ -85,6 +86,7 @@ class Cluster:
         self.directory = directory.resolve()
         self.options = options
         self.config_path = self.directory / "client.toml"
+        self.host_cpus: list[int] = []  # For `symblock bench`. If empty, those of this process.
 
     def __enter__(self) -> Self:
         try:

@@ -4,6 +4,7 @@ import argparse
 import contextlib
 import itertools
 import json
+import os
 import subprocess
 import tempfile
 import threading
@@ -26,6 +27,10 @@ def create_parser(description: str | None) -> argparse.ArgumentParser:
     parser.add_argument("--cache-size", default="1G", help="per controller")
     parser.add_argument("--hosts", type=int, default=600)
     parser.add_argument("--threads", type=int, default=8, help="that run the hosts")
+    parser.add_argument("--separate-cpus", action="store_true",
+                        help="give each of those threads a CPU that no node uses")
+    parser.add_argument("--pin-shards", action="store_const", const="true",
+                        help="as for `symblock up`")
     return parser
 
 
@@ -41,10 +46,18 @@ def start_cluster(arguments: argparse.Namespace,
     """The pool's files are in $TMPDIR."""
     options = ClusterOptions(controllers=arguments.controllers, shards=arguments.shards,
                              cache_size=arguments.cache_size, pool_shards=None, pool_capacity=None,
-                             etcd_members=None, slices=None, destage_age=destage_age)
-    with (tempfile.TemporaryDirectory() as directory,
-          Target(Path(directory), options, None) as cluster):
-        yield cluster
+                             etcd_members=None, slices=None, destage_age=destage_age,
+                             pin_shards=arguments.pin_shards)
+    cpus = sorted(os.sched_getaffinity(0))
+    host_cpu_count = arguments.threads if arguments.separate_cpus else 0
+    os.sched_setaffinity(0, cpus[host_cpu_count:])
+    try:
+        with (tempfile.TemporaryDirectory() as directory,
+              Target(Path(directory), options, None) as cluster):
+            cluster.host_cpus = cpus[:host_cpu_count]
+            yield cluster
+    finally:
+        os.sched_setaffinity(0, cpus)
 
 
 def count_evictions(target: Target) -> int:

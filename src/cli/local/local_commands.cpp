@@ -81,6 +81,8 @@ void add_settings_options(CLI::App& command, LocalSettings& settings) {
                       "Age at which a dirty block is destaged (default: 30s)");
   add_duration_option(command, "--failure-timeout", settings.failure_timeout,
                       "Silence after which a node is evicted (default: adaptive)");
+  command.add_flag("--pin-shards", settings.pins_shards,
+                   "Give each shard a CPU, even if that leaves less than half for other threads");
   command.add_flag("--nvme", settings.serves_nvme, "Serve NVMe/TCP on every controller");
 }
 

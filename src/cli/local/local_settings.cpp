@@ -113,6 +113,7 @@ ClusterConfig make_local_config(const LocalSettings& settings,
   config.is_timeout_adaptive = !settings.failure_timeout;
   config.credential.key = generate_key();
   config.trusts_loopback_nbd = true;
+  config.pins_shards = settings.pins_shards;
   add_controllers(settings, config);
   add_pools(settings, directory, config);
   require_success<UsageError>(set_initial_replica_count(
@@ -151,6 +152,11 @@ void check_settings_match(const LocalSettings& settings, const ClusterConfig& co
     throw CommandError(EINVAL,
                        "--nvme conflicts with the existing cluster, which serves no NVMe; omit the "
                        "option, and set nvme_listen in its cluster file");
+  }
+  if (settings.pins_shards && settings.pins_shards != config.pins_shards) {
+    throw CommandError(EINVAL,
+                       "--pin-shards conflicts with the existing cluster; omit the option, and set "
+                       "pin_shards in its cluster file");
   }
   check_setting("--controllers", settings.controller_count, config.controllers.size(),
                 format_count);

@@ -17,6 +17,7 @@ struct LocalSettings : SizeSettings {
   std::optional<uint32_t> etcd_member_count;
   std::optional<Duration> destage_age;
   std::optional<Duration> failure_timeout;
+  std::optional<bool> pins_shards;
   bool serves_nvme = false;
 };
 

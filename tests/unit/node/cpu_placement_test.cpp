@@ -31,6 +31,17 @@ TEST(CpuPlacement, ShardsOfOneAddressTakeAtMostHalfOfTheCpus) {
               testing::IsEmpty());
 }
 
+TEST(CpuPlacement, PinShardsLeavesAtLeastOneCpu) {
+  const uint32_t cpu_count = choose_thread_count(1, UINT32_MAX);
+  ClusterConfig config{.pins_shards = true};
+  add_placed_controller(config, "192.0.2.1", cpu_count - 1);
+  add_placed_controller(config, "192.0.2.2", cpu_count);
+  EXPECT_THAT(choose_shard_cpus(config, "192.0.2.1", /*is_network_private=*/false),
+              testing::SizeIs(cpu_count - 1));
+  EXPECT_THAT(choose_shard_cpus(config, "192.0.2.2", /*is_network_private=*/false),
+              testing::IsEmpty());
+}
+
 TEST(CpuPlacement, ContainerPinsShardsOnlyIfItHasAllControllers) {
   const uint32_t half_count = choose_thread_count(1, UINT32_MAX) / 2;
   ClusterConfig config;

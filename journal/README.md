@@ -195,6 +195,7 @@
 - [Histories in the pool's index](snapshot-history.md)
 - [One instant for a group of volumes](snapshot-cut.md)
 - [A snapshot's blocks in the caches, their reads and their space](snapshot-blocks.md)
+- [Clones](clones.md)
 - [Stalled disks](stalled-disks.md)
 - [Three pool replicas](three-replicas.md)
 - [Interim homes: serving without an absent controller](interim-homes.md)

@@ -109,5 +109,4 @@ hashed all 256 blocks. It now scans only the history.
   get slower with the history's length, and the longest history, of 256 pages, is decoded in one step. On idle cores, a write with a cache of 64 KiB takes
   7.0 µs with one snapshot and 20.7 µs with 256. The profile is flat: pruning has 10%, and decoding 6%. A write in version order could append to a
   short history in the extent's own page and load no other. But the confirmation of each overwrite, relocation and checkpoints all require a whole extent.
-- **Clones,** whose tombstones must never be collected.
 - **A damaged late write** that only the source of a catch-up has is stored as damaged. A newest entry would be undone instead.

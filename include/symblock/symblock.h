@@ -95,6 +95,11 @@ SYMBLOCK_API int symblock_create_snapshots(symblock_cluster* cluster, const char
  * that is unknown, or with -ETXTBSY if one is held. */
 SYMBLOCK_API int symblock_delete_snapshots(symblock_cluster* cluster, const char* const* names,
                                            size_t count, symblock_error* error);
+/* Creates the writable volume `new_name` with the contents of the snapshot VOLUME@NAME, once that
+ * is durable. It copies no data. Needs an administrator's client file. Fails with -EEXIST if the
+ * name is taken, or with -ENOSPC at a limit on clones. */
+SYMBLOCK_API int symblock_clone_volume(symblock_cluster* cluster, const char* snapshot_name,
+                                       const char* new_name, symblock_error* error);
 /* Describes up to `capacity` snapshots of the volume, oldest first. Returns how many it has, which
  * is at most 256 and may exceed `capacity`. */
 SYMBLOCK_API int symblock_list_snapshots(symblock_volume* volume, symblock_snapshot_info* infos,

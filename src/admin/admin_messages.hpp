@@ -143,6 +143,10 @@ enum class AdminOperation : uint8_t {
   kSetSchedule = 107,     // Without names, it keeps its volumes.
   kDeleteSchedule = 108,  // Only name.
 
+  // name (VOLUME@NAME, which is durable), names, and optionally ids, as for kFlushSnapshots. All or
+  // none. The IDs are consecutive, from AdminReply::first_id.
+  kCloneVolumes = 112,
+
   // names, limits. All or none. Returns at once; each host applies it with its next map.
   kSetVolumeLimits = 120,
 

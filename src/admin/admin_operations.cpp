@@ -20,6 +20,7 @@ AdminOperationTraits get_operation_traits(AdminOperation operation) {
     case kCloseSessions:       return {"session close", kOperator, kAnyHost, kAwaited, kUnchecked};
     case kRenewSessions:       return {"", kOperator, kAnyHost, kUnfenced, kUnchecked};
     case kCreateVolumes:       return {"volume create", kOperator, kNoHost, kUnfenced, kUnchecked};
+    case kCloneVolumes:        return {"volume clone", kOperator, kNoHost, kUnfenced, kUnchecked};
     case kResizeVolume:        return {"volume resize", kOperator, kNoHost, kUnfenced, kNamedVolumeId};
     case kRenameVolume:        return {"volume rename", kOperator, kNoHost, kUnfenced, kNamedVolumeId};
     case kDeleteVolumes:       return {"volume delete", kOperator, kNoHost, kUnfenced, kVolumeIds};

@@ -6,6 +6,7 @@
 #include "admin/admin_client.hpp"
 #include "admin/admin_operations.hpp"
 #include "base/serialization.hpp"
+#include "map/map_check.hpp"
 #include "map/snapshot_table.hpp"
 #include "map/snapshot_transitions.hpp"
 #include "wire/handshake_messages.hpp"
@@ -112,6 +113,31 @@ Result<void> SnapshotClient::delete_snapshots(const std::vector<std::string>& na
       allows_attached ? Result<void>()
                       : wait_for_detachment([&] { return check_handles_closed(*snapshots); });
   return detachment.and_then([&] { return send_change(request, kAdminTimeout); });
+}
+
+Result<AdminRequest> SnapshotClient::prepare_clones(const std::string& name,
+                                                    std::vector<std::string> clone_names) {
+  if (!host_name_.empty()) return make_administrator_error(host_name_);
+  for (const std::string& clone_name : clone_names) {
+    if (auto result = check_name(clone_name, "volume"); !result)
+      return tl::unexpected(result.error());
+  }
+  const Result<MapPointer> map = fetch_map();
+  if (!map) return tl::unexpected(map.error());
+  const Result<VolumeSnapshot> parent = get_readable_snapshot(VolumeView(**map, ""), name);
+  if (!parent) return tl::unexpected(parent.error());
+  return make_durable({&*parent, 1}).map([&] {
+    return AdminRequest{.operation = AdminOperation::kCloneVolumes,
+                        .name = name,
+                        .names = std::move(clone_names),
+                        .ids = {parent->snapshot->id}};
+  });
+}
+
+Result<void> SnapshotClient::create_clone(const std::string& name, const std::string& clone_name) {
+  return prepare_clones(name, {clone_name}).and_then([this](const AdminRequest& request) {
+    return send_change(request, kAdminTimeout);
+  });
 }
 
 Result<void> SnapshotClient::set_snapshots_held(const std::vector<std::string>& names,

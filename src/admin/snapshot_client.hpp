@@ -25,6 +25,10 @@ class SnapshotClient {
   // unknown. Fails with ETXTBSY if one is held.
   Result<void> delete_snapshots(const std::vector<std::string>& names, bool allows_attached);
   Result<void> set_snapshots_held(const std::vector<std::string>& names, bool is_held);
+  // Makes the snapshot durable, and returns the request that creates the volumes `clone_names`.
+  Result<AdminRequest> prepare_clones(const std::string& name,
+                                      std::vector<std::string> clone_names);
+  Result<void> create_clone(const std::string& name, const std::string& clone_name);
 
  private:
   Result<MapPointer> fetch_map();

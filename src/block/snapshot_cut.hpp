@@ -12,6 +12,9 @@
 namespace symblock {
 
 inline constexpr size_t kMaxVolumeSnapshotCount = 256;
+// Those of one volume that have clones. The pool retains them also after their deletion.
+inline constexpr size_t kMaxClonedSnapshotCount = 48;
+inline constexpr size_t kMaxRetainedCutCount = kMaxVolumeSnapshotCount + kMaxClonedSnapshotCount;
 inline constexpr MapVersion kOpenCloseVersion = std::numeric_limits<MapVersion>::max();
 
 struct SnapshotCut {

@@ -220,6 +220,14 @@ int symblock_delete_snapshots(symblock_cluster* cluster, const char* const* name
   });
 }
 
+int symblock_clone_volume(symblock_cluster* cluster, const char* snapshot_name,
+                          const char* new_name, symblock_error* error) {
+  return run_checked(
+      error, {{cluster, "cluster"}, {snapshot_name, "snapshot_name"}, {new_name, "new_name"}}, [&] {
+        return cluster->handle->make_snapshot_client().create_clone(snapshot_name, new_name);
+      });
+}
+
 int symblock_list_snapshots(symblock_volume* volume, symblock_snapshot_info* infos, size_t capacity,
                             symblock_error* error) {
   int count = 0;

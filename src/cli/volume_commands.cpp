@@ -2,6 +2,7 @@
 
 #include "cli/attachment_commands.hpp"
 #include "cli/command.hpp"
+#include "management/snapshot_operations.hpp"
 #include "management/volume_deletion.hpp"
 #include "management/volume_operations.hpp"
 #include "map/volume_access.hpp"
@@ -52,6 +53,14 @@ void add_create_command(CLI::App& noun, CommandOptions& client) {
 // Makes a rate option accept "none" for 0, which removes the limit.
 void accept_none(CLI::Option* option) {
   option->transform([](const std::string& text) { return text == "none" ? "0" : text; });
+}
+
+void add_clone_command(CLI::App& noun, CommandOptions& client) {
+  const auto [command, creation] = add_operation_command(
+      noun, "clone", "Create writable copies of a snapshot, all or none", client, create_clones);
+  command.add_option("SNAPSHOT", creation.snapshot_name, "The snapshot, as VOLUME@NAME")
+      ->required();
+  command.add_option("NEW_NAME", creation.names, "The new volumes")->required();
 }
 
 void add_set_command(CLI::App& noun, CommandOptions& client) {
@@ -138,6 +147,7 @@ void add_locate_command(CLI::App& noun, CommandOptions& client) {
 void add_volume_commands(CLI::App& root, CommandOptions& client) {
   CLI::App& noun = add_noun(root, "volume", "Manage volumes");
   add_create_command(noun, client);
+  add_clone_command(noun, client);
   add_client_command(
       noun, "list", "List the volumes", client,
       [&client](ClusterConnection& connection) { print_volumes(connection, client.is_json); });

@@ -7,6 +7,7 @@
 #include "admin/admin_operations.hpp"
 #include "map/administrators.hpp"
 #include "map/catalog_transitions.hpp"
+#include "map/clone_transitions.hpp"
 #include "map/cut_transitions.hpp"
 #include "map/drain_transitions.hpp"
 #include "map/loss_transitions.hpp"
@@ -283,6 +284,8 @@ Result<void> execute_operation(MapEditor& editor, const AdminEnvelope& envelope,
     }
     case AdminOperation::kCreateVolumes:
       return create_volumes(editor, request.names, request.size, request.policy).map(set_first_id);
+    case AdminOperation::kCloneVolumes:
+      return create_clones(editor, request.name, request.ids, request.names).map(set_first_id);
     case AdminOperation::kResizeVolume:
       return resize_volume(editor, request.name, request.size);
     case AdminOperation::kRenameVolume:

@@ -29,7 +29,8 @@ std::string format_arguments(const AdminRequest& request) {
   for (const std::string* name : {&request.host_name, &request.name, &request.new_name}) {
     if (!name->empty()) text += fmt::format(" {:?}", *name);
   }
-  if (request.name.empty() && !request.names.empty())
+  if ((request.name.empty() || request.operation == AdminOperation::kCloneVolumes) &&
+      !request.names.empty())
     text += fmt::format(" {:?}", fmt::join(request.names, " "));
   const AdminOperation operation = request.operation;
   if (operation == AdminOperation::kMoveSlice)

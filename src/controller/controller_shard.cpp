@@ -135,7 +135,7 @@ class ControllerShard::Implementation final : public MessageHandler {
  private:
   void count_read_bytes(ByteSpan body) const {
     const auto header = consume_value<IoRequest>(body);
-    if (header && header->operation == IoOperation::kRead) {
+    if (header && header->operation == IoOperation::kRead && (header->flags & kIoInherited) == 0) {
       context_.metrics.requested_read_bytes += header->length;
     }
   }

@@ -11,6 +11,8 @@
 
 #include "base/log_limiter.hpp"
 #include "cache/shard_cache.hpp"
+#include "controller/clone/inheritance_cache.hpp"
+#include "controller/clone/parent_reader.hpp"
 #include "controller/controller_shard.hpp"
 #include "controller/durability/destage_scheduler.hpp"
 #include "controller/durability/flush_coordinator.hpp"
@@ -131,6 +133,8 @@ struct ShardContext {
   FlushCoordinator flush_coordinator{*this};
   ListingQueue listing_queue{*this};
   MarkReporter mark_reporter{*this};
+  ParentReader parent_reader{*this};
+  InheritanceCache inheritance_cache{cache.arena.get_capacity()};
   CutGate cut_gate{*this};
   SnapshotReporter snapshot_reporter{*this};
   SoleWriterTable sole_writers{*this};

@@ -8,7 +8,9 @@
 #include "management/command_error.hpp"
 #include "management/interruption_marks.hpp"
 #include "management/volume_allocation.hpp"
+#include "management/volume_operations.hpp"
 #include "management/volume_usage.hpp"
+#include "map/clone_parents.hpp"
 #include "map/snapshot_table.hpp"
 
 namespace symblock {
@@ -30,6 +32,7 @@ Json describe_snapshot(const ClusterMap& map, const VolumeSnapshot& entry) {
           {"creation_time", fmt::format("{:%FT%TZ}", fmt::gmtime(seconds))},
           {"size_bytes", is_closed(*snapshot) ? Json(entry.get_size()) : Json()},
           {"cut_version", is_closed(*snapshot) ? Json(snapshot->cut_version) : Json()},
+          {"clone_count", count_clones(map, volume->id, snapshot->cut_version)},
           {"is_held", entry.is_held()}};
 }
 
@@ -106,6 +109,13 @@ void delete_snapshots(ClusterConnection& connection, const SnapshotSelection& se
   MarkList marks = list_marks(*map, list_named_attachments(*map, selection.names));
   std::erase_if(marks, [](const InterruptionMark& mark) { return mark.is_connected; });
   erase_marks(connection, marks);
+}
+
+void create_clones(ClusterConnection& connection, const CloneCreation& creation) {
+  apply_naming_change(
+      connection,
+      require_success(
+          make_snapshot_client(connection).prepare_clones(creation.snapshot_name, creation.names)));
 }
 
 void hold_snapshots(ClusterConnection& connection, const SnapshotSelection& selection) {

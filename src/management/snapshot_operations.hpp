@@ -28,4 +28,12 @@ void delete_snapshots(ClusterConnection& connection, const SnapshotSelection& se
 void hold_snapshots(ClusterConnection& connection, const SnapshotSelection& selection);
 void release_snapshots(ClusterConnection& connection, const SnapshotSelection& selection);
 
+struct CloneCreation {
+  std::string snapshot_name;
+  std::vector<std::string> names;
+};
+
+// Makes the snapshot durable, and then creates all clones or none.
+void create_clones(ClusterConnection& connection, const CloneCreation& creation);
+
 }  // namespace symblock

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/units.hpp"
+#include "management/clone_description.hpp"
 #include "management/command_error.hpp"
 #include "management/slice_description.hpp"
 #include "management/volume_usage.hpp"
@@ -33,27 +34,30 @@ Json describe_throttling(const Volume& volume, VolumeUsage& usage) {
   return usage.throttled_percents ? Json((*usage.throttled_percents)[volume.id]) : Json();
 }
 
-Json describe_volume(const Volume& volume, const HealthSummary& summary, VolumeUsage& usage) {
+Json describe_volume(const Volume& volume, const HealthSummary& summary, VolumeUsage& usage,
+                     const CloneDescriber& clones) {
   const bool is_lost = std::ranges::count(summary.lost_volumes, volume.id) > 0;
   const auto get_bytes = [&](VolumeId key) {
     return usage.used_bytes ? Json((*usage.used_bytes)[key]) : Json();
   };
-  return {{"name", volume.name},
-          {"id", volume.id},
-          {"size_bytes", volume.size},
-          {"used_bytes", get_bytes(volume.id)},
-          {"snapshot_bytes", get_bytes(get_history_key(volume.id))},
-          {"policy", get_policy_name(volume.policy)},
-          {"max_iops", describe_limit(volume.limits.max_iops)},
-          {"max_bandwidth_bytes", describe_limit(volume.limits.max_bandwidth)},
-          {"burst_seconds", static_cast<double>(volume.limits.burst_nanoseconds) / 1e9},
-          {"weight", volume.limits.weight},
-          {"throttled_percent", describe_throttling(volume, usage)},
-          {"dirty_mark", kMarkNames.at(static_cast<size_t>(volume.mark))},
-          {"has_lost_data", is_lost},
-          {"read_write_hosts", usage.read_write_hosts[volume.id]},
-          {"read_only_hosts", usage.read_only_hosts[volume.id]},
-          {"attached_hosts", usage.attached_hosts[volume.id]}};
+  Json description = {{"name", volume.name},
+                      {"id", volume.id},
+                      {"size_bytes", volume.size},
+                      {"used_bytes", get_bytes(volume.id)},
+                      {"snapshot_bytes", get_bytes(get_history_key(volume.id))},
+                      {"policy", get_policy_name(volume.policy)},
+                      {"max_iops", describe_limit(volume.limits.max_iops)},
+                      {"max_bandwidth_bytes", describe_limit(volume.limits.max_bandwidth)},
+                      {"burst_seconds", static_cast<double>(volume.limits.burst_nanoseconds) / 1e9},
+                      {"weight", volume.limits.weight},
+                      {"throttled_percent", describe_throttling(volume, usage)},
+                      {"dirty_mark", kMarkNames.at(static_cast<size_t>(volume.mark))},
+                      {"has_lost_data", is_lost},
+                      {"read_write_hosts", usage.read_write_hosts[volume.id]},
+                      {"read_only_hosts", usage.read_only_hosts[volume.id]},
+                      {"attached_hosts", usage.attached_hosts[volume.id]}};
+  description.update(clones.describe_ancestors(volume, usage));
+  return description;
 }
 
 void apply_policy_change(ClusterConnection& connection, const AdminRequest& request) {
@@ -74,8 +78,10 @@ Json describe_volumes(ClusterConnection& connection) {
   VolumeUsage usage = fetch_volume_usage(connection);
   const HealthSummary summary = summarize_health(*map);
   Json::array_t rows;
-  for (const Volume* volume : VolumeView(*map, connection.get_host_name()).list_volumes()) {
-    rows.push_back(describe_volume(*volume, summary, usage));
+  const VolumeView view(*map, connection.get_host_name());
+  const CloneDescriber clones(view);
+  for (const Volume* volume : view.list_volumes()) {
+    rows.push_back(describe_volume(*volume, summary, usage, clones));
   }
   return sort_by_name(std::move(rows));
 }
@@ -84,7 +90,8 @@ Json describe_volume(ClusterConnection& connection, const std::string& name) {
   const MapPointer map = connection.fetch_map();
   VolumeUsage usage = fetch_volume_usage(connection);
   return describe_volume(require_volume(*map, name, connection.get_host_name()),
-                         summarize_health(*map), usage);
+                         summarize_health(*map), usage,
+                         CloneDescriber(VolumeView(*map, connection.get_host_name())));
 }
 
 Json describe_location(ClusterConnection& connection, const std::string& name, uint64_t offset) {

@@ -1,5 +1,7 @@
 #include "map/cluster_map.hpp"
 
+#include "base/test_hooks.hpp"
+
 #include "base/hash.hpp"
 
 namespace symblock {
@@ -65,6 +67,19 @@ const Snapshot* ClusterMap::find_snapshot(SnapshotId id) const { return snapshot
 SnapshotCuts ClusterMap::get_cuts(VolumeId id) const {
   const std::vector<SnapshotCut>* cuts = volume_cuts->find_value(id);
   return cuts == nullptr ? SnapshotCuts() : *cuts;
+}
+
+SnapshotCuts ClusterMap::get_retained_cuts(VolumeId id) const {
+  const CloneParent* parent = parents->find_value(id);
+  return parent != nullptr && is_rule_enabled("map.retain_cloned_cuts") ? parent->retained_cuts
+                                                                        : get_cuts(id);
+}
+
+Ancestors ClusterMap::get_ancestors(VolumeId id) const {
+  if (parents->empty()) return {};
+  if (const Volume* volume = find_volume(id)) return volume->ancestors;
+  const CloneParent* parent = parents->find_value(id);
+  return parent == nullptr ? Ancestors() : parent->ancestors;
 }
 
 bool ClusterMap::is_node_up(NodeId id) const {

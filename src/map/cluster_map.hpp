@@ -9,6 +9,7 @@
 #include <memory>
 #include <optional>
 #include <ranges>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -282,6 +283,26 @@ struct VolumeLimits {
   friend bool operator==(const VolumeLimits&, const VolumeLimits&) = default;
 };
 
+// A snapshot that a clone reads. It may be deleted, and so may its volume.
+struct Ancestor {
+  VolumeId volume_id = 0;
+  SnapshotCut cut;
+  uint64_t size = 0;
+
+  [[nodiscard]] uint64_t get_block_count() const { return (size + kBlockSize - 1) / kBlockSize; }
+  friend bool operator==(const Ancestor&, const Ancestor&) = default;
+};
+
+// The snapshot that a volume was cloned from, and then the ancestors of that snapshot's volume.
+using Ancestors = std::span<const Ancestor>;
+
+// A volume that is an ancestor of clones (map/clone_parents.hpp).
+struct CloneParent {
+  std::vector<Ancestor> ancestors;
+  std::map<SnapshotCut, uint32_t> clone_counts;  // Of all levels. None is 0.
+  std::vector<SnapshotCut> retained_cuts;        // Those, and the cuts of its snapshots.
+};
+
 struct Volume {
   static constexpr size_t kRequiredFieldCount = 20;
 
@@ -326,6 +347,7 @@ struct Volume {
   MapVersion deletion_version = 0;
   uint64_t deletion_time = 0;
   VolumeLimits limits{};
+  std::vector<Ancestor> ancestors{};  // Empty unless it is a clone. They never change.
 
   [[nodiscard]] bool is_deleted() const { return deletion_version != 0; }
 };
@@ -527,6 +549,8 @@ struct ClusterSettings {
   ScheduleId next_schedule_id = 1;
   AdministratorId next_administrator_id = kFirstAdministratorId + 1;
   uint64_t audit_entry_count = 0;  // Including those that the database has discarded.
+  // The Volume::prune_version of the volumes that remain only as ancestors of clones.
+  MapVersion parent_prune_version = 0;
 };
 
 // Ordered, so that iteration is deterministic.
@@ -557,6 +581,8 @@ struct ClusterMap {
   EntryTable<AdministratorId, Administrator> administrators;   // See map/administrators.hpp.
   EntryTable<std::string, VolumeId> volume_ids;                // By name; derived, if not deleted.
   EntryTable<VolumeId, std::vector<SnapshotCut>> volume_cuts;  // Derived from `snapshots`.
+  // Derived from `volumes` and `volume_cuts`. A map under edit has its predecessor's.
+  EntryTable<VolumeId, CloneParent> parents;
   // The count is a power of two, at least 2. An unchanged base slice keeps its pointer, except
   // across a snapshot.
   PersistentVector<std::shared_ptr<const BaseSlice>> base_slices;
@@ -616,6 +642,10 @@ struct ClusterMap {
 
   // Returns one cut for each snapshot of the volume that has a cut_version.
   [[nodiscard]] SnapshotCuts get_cuts(VolumeId id) const;
+  // Also returns those of the deleted snapshots that clones read. The volume may be erased.
+  [[nodiscard]] SnapshotCuts get_retained_cuts(VolumeId id) const;
+  // The volume may remain only as an ancestor itself.
+  [[nodiscard]] Ancestors get_ancestors(VolumeId id) const;
 
   [[nodiscard]] bool is_node_up(NodeId id) const;
   // Returns the nodes of `role` that are up, ordered by ID.

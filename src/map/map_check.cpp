@@ -8,6 +8,7 @@
 #include <cerrno>
 #include <set>
 
+#include "map/clone_parents.hpp"
 #include "map/interim_homes.hpp"
 #include "map/pool_placement.hpp"
 #include "map/slice_transitions.hpp"
@@ -193,7 +194,7 @@ Result<void> check_volume(const Volume& volume) {
     return make_error(EINVAL, "volume {:?} with the policy {} has the invalid dirty mark {}",
                       volume.name, static_cast<int>(volume.policy), static_cast<int>(volume.mark));
   }
-  return check_limits(volume.limits);
+  return check_ancestors(volume).and_then([&] { return check_limits(volume.limits); });
 }
 
 Result<void> check_map_structure(const ClusterMap& map, const ClusterMap* checked_map) {

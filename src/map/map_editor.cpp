@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/test_hooks.hpp"
+#include "map/clone_parents.hpp"
 #include "map/map_format.hpp"
 
 #include "map/pool_replicas.hpp"
@@ -206,6 +207,15 @@ void MapEditor::erase_node(NodeId id) {
 }
 
 void MapEditor::erase_volumes(const std::set<VolumeId>& ids) {
+  for (const VolumeId id : list_released_parents(map_, ids)) {
+    if (const Volume* parent = map_.find_volume(id); parent != nullptr && !ids.contains(id)) {
+      Volume volume = *parent;
+      volume.prune_version = map_.version;
+      put_volume(volume);
+    } else {
+      edit_settings().parent_prune_version = map_.version;
+    }
+  }
   for (const VolumeId id : ids) {
     const Volume* volume = map_.find_volume(id);
     if (volume == nullptr) continue;

@@ -4,6 +4,7 @@
 
 #include "base/checksum.hpp"
 #include "base/serialization.hpp"
+#include "map/clone_parents.hpp"
 #include "map/data_loss.hpp"
 #include "map/map_check.hpp"
 #include "map/snapshot_table.hpp"
@@ -166,6 +167,7 @@ Result<MapPointer> apply_map_change(const ClusterMap* base, const EncodedMapChan
   apply_table_change(map->administrators, body->administrators);
   map->volume_cuts = index_volume_cuts(*map, base);
   map->volume_limits = index_volume_limits(*map, base);
+  map->parents = index_clone_parents(*map, base);
 
   if (base == nullptr) map->base_slices.append_defaults(body->base_slices.size());
   map->base_homes.resize(map->base_slices.size());

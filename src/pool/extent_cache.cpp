@@ -1,6 +1,7 @@
 #include "pool/extent_cache.hpp"
 
 #include "base/test_hooks.hpp"
+#include "map/clone_parents.hpp"
 
 namespace symblock::pool {
 namespace {
@@ -27,9 +28,13 @@ inline BlockEntry compute_next_entry(const BlockOperation& operation, uint32_t o
 }
 
 void set_has_tombstones(ExtentDirectory& directory, const ExtentKey& key, DirectoryEntry& entry,
-                        bool has_tombstones) {
-  if (std::exchange(entry.has_tombstones, has_tombstones) == has_tombstones) return;
-  if (has_tombstones) {
+                        bool has_tombstones, bool keeps_tombstones = false) {
+  const bool was_collected = entry.has_tombstones && !entry.keeps_tombstones;
+  const bool is_collected = has_tombstones && !keeps_tombstones;
+  entry.has_tombstones = has_tombstones;
+  entry.keeps_tombstones = keeps_tombstones;
+  if (was_collected == is_collected) return;
+  if (is_collected) {
     directory.tombstone_keys.insert(key);
   } else {
     directory.tombstone_keys.erase(key);
@@ -61,7 +66,18 @@ ExtentCache::ExtentCache(SegmentTable& segments, const PoolOptions& options)
 SnapshotCuts ExtentCache::get_cuts(const ExtentKey& key) const {
   const bool keeps_history = map_ != nullptr && !is_auxiliary_block(key.first_block) &&
                              is_rule_enabled("pool.keep_history");
-  return keeps_history ? map_->get_cuts(key.volume_id) : SnapshotCuts();
+  return keeps_history ? map_->get_retained_cuts(key.volume_id) : SnapshotCuts();
+}
+
+bool ExtentCache::keeps_tombstones(const ExtentKey& key) const {
+  return map_ != nullptr &&
+         may_inherit_block(map_->get_ancestors(key.volume_id), key.first_block) &&
+         is_rule_enabled("pool.keep_clone_tombstones");
+}
+
+bool ExtentCache::is_purged(const ExtentKey& key) const {
+  return map_ != nullptr && is_purged_parent(*map_, key.volume_id) &&
+         !is_auxiliary_block(key.first_block) && is_rule_enabled("pool.prune_purged_parent");
 }
 
 bool ExtentCache::is_awaiting_map(const CachedExtent& extent) const {
@@ -119,7 +135,7 @@ void ExtentCache::update_totals(ExtentDirectory& directory, const ExtentKey& key
         sign * std::min(summary->collectable_count.value_or(0) * reserved_entry_size,
                         (1 + summary->page_count) * kReservedPageSize);
   }
-  const int64_t tombstone_sign = has_history ? 0 : sign;
+  const int64_t tombstone_sign = has_history || entry.keeps_tombstones ? 0 : sign;
   const CachedExtent* extent = entry.cached.get();
   if (extent != nullptr && (extent->is_resident || !entry.page.is_valid()) &&
       !is_pageable(*extent)) {
@@ -190,8 +206,11 @@ void ExtentCache::edit_extent(CachedExtent& extent, auto&& edit) {
   edit(entry);
   entry.digest = extent.contents.get_digest();
   entry.block_count = static_cast<uint16_t>(extent.contents.get_block_count());
-  set_has_tombstones(directory, extent.key, entry, !extent.contents.get_tombstones().empty());
-  const CollectableTombstones tombstones = find_collectable_tombstones(extent);
+  const bool has_tombstones = !extent.contents.get_tombstones().empty();
+  set_has_tombstones(directory, extent.key, entry, has_tombstones,
+                     has_tombstones && keeps_tombstones(extent.key));
+  const CollectableTombstones tombstones =
+      entry.keeps_tombstones ? CollectableTombstones() : find_collectable_tombstones(extent);
   directory.min_tombstone_version =
       std::min(directory.min_tombstone_version, tombstones.min_version);
   update_summary(extent, entry, tombstones.entry_count);
@@ -278,6 +297,7 @@ void ExtentCache::replace_versions(const CachedExtent& extent, uint32_t index,
 void ExtentCache::edit_versions(CachedExtent& extent, IndexRange range,
                                 const BlockOperation* operation) {
   const SnapshotCuts cuts = get_cuts(extent.key);
+  const bool keeps_only_cuts = is_purged(extent.key);
   std::vector<HistoryEntry> history;
   std::vector<HistoryEntry> changed_entries;  // Among the newest ones. They may be absent.
   VersionList previous;
@@ -287,6 +307,11 @@ void ExtentCache::edit_versions(CachedExtent& extent, IndexRange range,
     list_versions(extent.get_history(), index, previous_newest, previous);
     versions = previous;
     if (operation != nullptr) apply_to_versions(*operation, index, versions);
+    if (keeps_only_cuts) {
+      std::erase_if(versions, [cuts](const BlockEntry& entry) {
+        return !is_in_any_snapshot(entry.version, cuts);
+      });
+    }
     prune_versions(cuts, versions);
     if (versions != previous) {
       ++extent.change_count;
@@ -306,7 +331,7 @@ void ExtentCache::edit_versions(CachedExtent& extent, IndexRange range,
 }
 
 void ExtentCache::prune_history(CachedExtent& extent) {
-  if (has_unneeded_versions(extent, get_cuts(extent.key))) {
+  if (has_unneeded_versions(extent, get_cuts(extent.key)) || is_purged(extent.key)) {
     edit_versions(extent, {}, nullptr);
   } else if (extent.get_history().empty()) {
     edit_extent(extent, [](const DirectoryEntry& /*entry*/) {});  // May drop the summary.
@@ -318,6 +343,9 @@ void ExtentCache::prune_history(CachedExtent& extent) {
 }
 
 void ExtentCache::collect_tombstones(CachedExtent& extent, WriteVersion floor) {
+  // The replay has listed the extent without a map.
+  if (keeps_tombstones(extent.key))
+    return edit_extent(extent, [](const DirectoryEntry& /*entry*/) {});
   const std::vector<HistoryEntry> history = remove_history_tombstones(extent.get_history(), floor);
   if (history.size() != extent.get_history().size()) {
     ++extent.change_count;

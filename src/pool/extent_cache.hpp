@@ -30,6 +30,10 @@ class ExtentCache {
   void set_map(const ClusterMap& map) { map_ = &map; }
   // Returns the cuts that decide which older versions the extent keeps.
   [[nodiscard]] SnapshotCuts get_cuts(const ExtentKey& key) const;
+  // Whether the extent's tombstones hide a parent's blocks, and so are never collected.
+  [[nodiscard]] bool keeps_tombstones(const ExtentKey& key) const;
+  // Whether only clones read the extent, which therefore keeps no version outside of its cuts.
+  [[nodiscard]] bool is_purged(const ExtentKey& key) const;
   // Whether the extent cannot become resident before the first set_map. Pruning is not logged, so
   // an older map would drop entries that a snapshot needs, or restore those whose slots are reused.
   [[nodiscard]] bool is_awaiting_map(const CachedExtent& extent) const;

@@ -98,6 +98,8 @@ struct DirectoryEntry {
   bool has_tombstones = false;
   bool is_counted : 1 = false;  // The segment table includes the slots of its blocks and its pages.
   bool has_summary : 1 = false;
+  bool keeps_tombstones : 1 =
+      false;  // It has some, and ExtentCache::keeps_tombstones held at its last edit.
 };
 
 // The extents of one replica.
@@ -119,7 +121,7 @@ struct ExtentDirectory {
   uint64_t digest = 0;           // Of the newest entries.
   uint64_t history_digest = 0;
   absl::btree_set<ExtentKey> deferred_keys;         // Those with deferred work, after the replay.
-  absl::btree_set<ExtentKey> tombstone_keys;        // The extents with tombstones.
+  absl::btree_set<ExtentKey> tombstone_keys;        // The extents with tombstones to collect.
   WriteVersion min_tombstone_version = UINT64_MAX;  // A lower bound of the collectable ones.
 };
 

@@ -52,7 +52,7 @@ bool handle_extent_listing(ShardContext& context, const RequestOrigin& origin, B
     if (*base_index >= context.get_map().base_slices.size()) return false;
     const PoolReplica* listed = context.find_own_replica(*base_index, origin.map_version);
     if (listed == nullptr || listed->state != ReplicaState::kInSync ||
-        !has_cuts(context.get_map().get_cuts(request->volume_id), request->cut_version,
+        !has_cuts(context.get_map().get_retained_cuts(request->volume_id), request->cut_version,
                   request->base_cut_version)) {
       context.send_reply(origin, PoolStatus::kStale);
       return true;

@@ -35,7 +35,7 @@ inline constexpr size_t kEncodedHistoryEntrySize = sizeof(uint8_t) + sizeof(Bloc
 inline constexpr size_t kMaxUnpagedHistorySize = 64;
 inline constexpr size_t kMaxHistoryPageSize =
     (kBlockSize - sizeof(PageHeader)) / kEncodedHistoryEntrySize;
-static_assert(kMaxHistoryPageSize >= kMaxVolumeSnapshotCount, "a block's history fits one page");
+static_assert(kMaxHistoryPageSize >= kMaxRetainedCutCount, "a block's history fits one page");
 static_assert(sizeof(PageHeader) + Extent::kMaxEncodedSize + sizeof(uint16_t) +
                   kMaxUnpagedHistorySize * kEncodedHistoryEntrySize <=
               kBlockSize);

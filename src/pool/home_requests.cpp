@@ -261,7 +261,7 @@ WriteVersion HomeRequests::get_deletion_version(const PoolReadRequest& request) 
   const Replica* replica = context_.find_stored_replica(base_index);
   if (replica == nullptr || !is_rule_enabled("pool.report_deletions")) return 0;
   const SnapshotCut* cut =
-      find_cut(context_.get_map().get_cuts(address.volume_id), request.cut_version);
+      find_cut(context_.get_map().get_retained_cuts(address.volume_id), request.cut_version);
   const BlockEntry entry =
       cut == nullptr ? replica->get_entry(address)
                      : find_snapshot_entry(replica->find_resident_extent(get_extent_key(address)),
@@ -339,7 +339,9 @@ Task<> HomeRequests::check_space(RequestOrigin origin, PoolSpaceRequest request)
   const ExtentId id{get_base_index(key), get_extent_key({request.volume_id, request.first_block})};
   const bool is_loaded = co_await context_.store.get_loader().load_extent(id);
   PoolStatus status = is_loaded ? check_home(origin, key) : PoolStatus::kUnavailable;
-  if (status == PoolStatus::kOk) {
+  if (status == PoolStatus::kOk && (request.flags & kPoolChecksTrim) != 0) {
+    status = space_checker_.check_trim(id, request);
+  } else if (status == PoolStatus::kOk) {
     // An overwrite needs space in the file system too.
     status = context_.store.get_log().get_error() == ENOSPC
                  ? get_write_status(ENOSPC)
@@ -368,6 +370,8 @@ Task<> HomeRequests::read_blocks(RequestOrigin origin, PoolReadRequest request) 
   VerifiedRead& read = state->read;
   const RoutingKey key = get_routing_key(request.volume_id, request.first_block);
   const ExtentId id{get_base_index(key), get_extent_key({request.volume_id, request.first_block})};
+  const bool has_absent_blocks = (request.flags & kPoolReadAbsent) != 0;
+  BlockBitmap absent_blocks;
   PoolStatus status = PoolStatus::kStale;
   while (status == PoolStatus::kStale) {
     blocks.clear();
@@ -377,12 +381,18 @@ Task<> HomeRequests::read_blocks(RequestOrigin origin, PoolReadRequest request) 
       status = is_in_sync(id.base_index) ? list_read_blocks(context_, id, request, blocks)
                                          : PoolStatus::kUnavailable;
     }
+    if (has_absent_blocks) {
+      absent_blocks = status == PoolStatus::kOk
+                          ? list_absent_blocks(context_, id, request.cut_version)
+                          : BlockBitmap();
+    }
     if (status != PoolStatus::kOk || !has_data || blocks.empty()) break;
     status = co_await read.read_blocks(context_.store.get_file(), blocks);
   }
   const size_t data_count = has_data ? blocks.size() : 0;
   const bool has_version = (request.flags & kPoolReadVersion) != 0;
   const size_t size = sizeof(BlockBitmap) + data_count * (sizeof(uint32_t) + kBlockSize) +
+                      (has_absent_blocks ? sizeof absent_blocks : 0) +
                       (has_version ? sizeof(WriteVersion) : 0);
   // With kCorrupt, the home can still use the blocks that match their checksums.
   if (status != PoolStatus::kOk && status != PoolStatus::kCorrupt) {
@@ -399,6 +409,7 @@ Task<> HomeRequests::read_blocks(RequestOrigin origin, PoolReadRequest request) 
     for (size_t index = 0; index < data_count; ++index) {
       output = store_bytes(output, read.get_block(index).get_bytes());
     }
+    if (has_absent_blocks) output = store_value(output, absent_blocks);
     if (has_version) {
       store_value(output, blocks.empty() ? get_deletion_version(request) : blocks.front().version);
     }
@@ -510,7 +521,7 @@ std::vector<StoredBlock> HomeRequests::list_control_blocks(uint32_t base_index,
     const ExtentKey& key = extent->first;
     const RoutingKey routing_key = get_routing_key(key.volume_id, key.first_block);
     if (is_control_block(key.first_block) && routing_key >= range.first_key &&
-        routing_key <= range.last_key && !index.is_volume_deleted(key.volume_id)) {
+        routing_key <= range.last_key && !index.is_volume_deleted(key.get_address(0))) {
       list_stored_blocks(base_index, key, *replica.find_extent(key), blocks);
     }
   }

@@ -101,7 +101,7 @@ Task<> IndexSweeper::remove_deleted_volumes(Replica& replica) {
     const auto& entries = replica.get_extents();
     for (auto entry = entries.begin(); entry != entries.end() && !is_step_full(pins);) {
       const ExtentKey key = entry->first;
-      if (!index_.is_volume_deleted(key.volume_id)) {
+      if (!index_.is_volume_deleted(key.get_address(0))) {
         entry = entries.upper_bound({key.first_block | ~kAuxiliaryFlag, key.volume_id});
         continue;
       }

@@ -13,7 +13,7 @@ bool is_inside_log(const PageLocation& page, uint64_t slot_count) {
 // Consumes all of `payload`.
 std::optional<VersionSummary> consume_summary(ByteSpan& payload, uint64_t slot_count) {
   const auto record = consume_value<HistoryRecord>(payload);
-  if (!record || record->block_count > kBlocksPerExtent * kMaxVolumeSnapshotCount) {
+  if (!record || record->block_count > kBlocksPerExtent * kMaxRetainedCutCount) {
     return std::nullopt;
   }
   VersionSummary summary{*record};

@@ -55,6 +55,10 @@ bool PoolIndex::is_current(const StoredBlock& block) const {
 }
 
 bool PoolIndex::is_superseded(const StoredBlock& block) const {
+  if (cache_.is_purged(get_extent_key(block.address)) &&
+      !is_in_any_snapshot(block.version, get_cuts(block.address))) {
+    return true;
+  }
   const auto replica = replicas_.find(block.base_index);
   if (replica == replicas_.end()) return false;
   const WriteVersion version =
@@ -72,7 +76,7 @@ bool PoolIndex::has_or_supersedes(const StoredBlock& block) const {
 }
 
 bool PoolIndex::may_restore(const StoredBlock& block) const {
-  if (is_volume_deleted(block.address.volume_id)) return false;
+  if (is_volume_deleted(block.address)) return false;
   if (!is_resident(get_extent_id(block))) return true;
   const Replica& replica = replicas_.at(block.base_index);
   const WriteVersion version = replica.find_version(block.address, block.version).version;
@@ -180,7 +184,7 @@ bool PoolIndex::apply_block_operation(uint64_t sequence, const LogOperation& ope
        uint64_t{operation.slot} + operation.block_count > segments_.get_slot_count())) {
     return false;
   }
-  if (is_volume_deleted(operation.address.volume_id)) return true;
+  if (is_volume_deleted(operation.address)) return true;
   if (has_slots && cache_.is_replaying())
     segments_.mark_used(operation.slot, operation.block_count);
   const BlockRun run{operation.version, operation.slot, static_cast<uint16_t>(first_index),
@@ -206,7 +210,7 @@ bool PoolIndex::apply_pages(const LogOperation& operation, ByteSpan payload) {
       }
       position = directory.entries.try_emplace(position, get_extent_key(address));
       cache_.restore_page(directory, position++->second, std::move(*listing), operation.version);
-    } else if (!is_volume_deleted(address.volume_id)) {
+    } else if (!is_volume_deleted(address)) {
       edit_extent(operation.base_index, address, [&](CachedExtent& extent) {
         cache_.set_pages(extent, listing->record.page,
                          std::move(listing->summary).value_or(VersionSummary()).pages);
@@ -322,18 +326,22 @@ void PoolIndex::set_map(MapPointer map) {
                                       prune_version_ =
                                           std::max(prune_version_, volume->prune_version);
                                   });
+    const auto is_erased = [&](VolumeId id) { return !map->volumes->contains(id); };
+    deleted_volume_count_ = 2 * (map->settings.next_volume_id - 1 - map->volumes->size()) -
+                            std::ranges::count_if(std::views::keys(*map->parents), is_erased);
   }
+  prune_version_ = std::max(prune_version_, map->settings.parent_prune_version);
   map_ = std::move(map);
   cache_.set_map(*map_);
-  deleted_volume_count_ = map_->settings.next_volume_id - 1 - map_->volumes->size();
   if (have_sessions_changed) {
     completions_.erase_sessions([this](SessionId id) { return is_session_closed(id); });
   }
 }
 
-uint64_t PoolIndex::compute_swept_digest(const Replica& replica) {
+uint64_t PoolIndex::compute_swept_digest(const Replica& replica) const {
   uint64_t digest = replica.directory->digest;
   for (const ExtentKey& key : replica.directory->tombstone_keys) {
+    if (cache_.keeps_tombstones(key)) continue;
     const Extent& extent = *replica.find_extent(key);
     Extent swept;
     swept.assign_entries(extent.expand_entries(replica.state.complete_floor));
@@ -365,12 +373,15 @@ void PoolIndex::release(Handle /*handle*/) { --completion_count_; }
 
 MapVersion PoolIndex::get_prune_version(VolumeId id) const {
   const Volume* volume = map_->find_volume(id);
-  return volume == nullptr ? 0 : volume->prune_version;
+  return volume == nullptr ? map_->settings.parent_prune_version : volume->prune_version;
 }
 
-bool PoolIndex::is_volume_deleted(VolumeId id) const {
+bool PoolIndex::is_volume_deleted(const BlockAddress& address) const {
+  const VolumeId id = address.volume_id;
   return deleted_volume_count_ != 0 && id < map_->settings.next_volume_id &&
-         map_->find_volume(id) == nullptr;
+         map_->find_volume(id) == nullptr &&
+         (is_auxiliary_block(address.block_index) || !map_->parents->contains(id) ||
+          !is_rule_enabled("pool.keep_purged_parent"));
 }
 
 bool PoolIndex::is_session_closed(SessionId id) const {

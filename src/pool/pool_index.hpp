@@ -90,17 +90,19 @@ class PoolIndex : private CompletionTable::Storage {
 
   // From here on, deleted volumes and closed sessions of `map` are dropped.
   void set_map(MapPointer map);
+  // Each volume counts once when it is erased, and again when it has no clones either.
   [[nodiscard]] uint64_t get_deleted_volume_count() const { return deleted_volume_count_; }
   // The highest Volume::prune_version, and that of one volume.
   [[nodiscard]] MapVersion get_prune_version() const { return prune_version_; }
   [[nodiscard]] MapVersion get_prune_version(VolumeId id) const;
-  [[nodiscard]] bool is_volume_deleted(VolumeId id) const;
+  // The data blocks of an erased volume remain while it has clones.
+  [[nodiscard]] bool is_volume_deleted(const BlockAddress& address) const;
   [[nodiscard]] bool is_obsolete(const CachedExtent& extent) const {
-    return extent.directory->is_discarded || is_volume_deleted(extent.key.volume_id);
+    return extent.directory->is_discarded || is_volume_deleted(extent.key.get_address(0));
   }
   // Returns the digest that the replica will have once the tombstones up to its floor are
   // collected. Requires IndexSweeper::update_directory with `loads_tombstones`.
-  [[nodiscard]] static uint64_t compute_swept_digest(const Replica& replica);
+  [[nodiscard]] uint64_t compute_swept_digest(const Replica& replica) const;
 
   [[nodiscard]] uint64_t get_completion_count() const { return completion_count_; }
   [[nodiscard]] uint64_t get_marker_count() const { return marker_count_; }

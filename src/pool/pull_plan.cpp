@@ -37,6 +37,10 @@ ExtentPlanner::ExtentPlanner(PoolIndex& index, uint32_t base_index, const Listed
       source_floor_(source_floor),
       is_reverting_(is_reverting),
       cuts_(index.get_cache().get_cuts(listed.key)),
+      keeps_tombstones_(index.get_cache().keeps_tombstones(listed.key) &&
+                        is_rule_enabled("pool.compare_clone_tombstones")),
+      is_purged_(index.get_cache().is_purged(listed.key) &&
+                 is_rule_enabled("pool.copy_purged_history")),
       own_floor_(index.get_replica(base_index).state.complete_floor),
       own_extent_(index.get_replica(base_index).find_resident_extent(listed.key)) {
   if (own_extent_ != nullptr) own_entries_ = own_extent_->contents.expand_entries();
@@ -64,7 +68,8 @@ BlockEntry ExtentPlanner::plan_newest_erasures(uint32_t index, std::vector<Block
   const BlockEntry own = own_entries_[index];
   const BlockEntry source = source_entries_[index];
   const bool is_deleted_on_source = source.version == 0 && own.version <= source_floor_ &&
-                                    own.has_data() && is_rule_enabled("pool.infer_deletion");
+                                    (own.has_data() || (own.version != 0 && keeps_tombstones_)) &&
+                                    is_rule_enabled("pool.infer_deletion");
   if (!is_deleted_on_source && !(is_reverting_ && own.version > source.version)) return own;
   record_probe(is_deleted_on_source ? "pool.infer_deletion" : "pool.revert_block");
   VersionList versions;
@@ -90,8 +95,9 @@ void ExtentPlanner::plan_newest_entries(PullChanges& changes) const {
     if (source.version <= own.version) continue;
     const bool has_history = !select_entries(listed_.history, {index, index + 1}).empty() ||
                              !select_entries(get_own_history(), {index, index + 1}).empty();
-    const bool is_deleted_here = own.version == 0 && source.version <= own_floor_ &&
-                                 !(is_reverting_ && (source.has_data() || has_history));
+    const bool is_deleted_here =
+        own.version == 0 && source.version <= own_floor_ &&
+        !(is_reverting_ && (source.has_data() || has_history || keeps_tombstones_));
     if (is_deleted_here) continue;
     if (!source.has_data()) {
       append_to_runs(deleted_runs, index, source);
@@ -108,10 +114,11 @@ void ExtentPlanner::plan_newest_entries(PullChanges& changes) const {
 }
 
 void ExtentPlanner::plan_history(uint32_t index, PullChanges& changes) const {
-  const WriteVersion newest_version = own_entries_[index].version;
+  // A purge since the source's listing drops the newest entry, and all others are still needed.
+  const WriteVersion newest_version = is_purged_ ? UINT64_MAX - 1 : own_entries_[index].version;
   // The newest entry is deleted here, or its commit has failed and another pass follows.
   if (newest_version < source_entries_[index].version ||
-      (is_reverting_ && newest_version > source_entries_[index].version)) {
+      (is_reverting_ && !is_purged_ && newest_version > source_entries_[index].version)) {
     return;
   }
   struct Candidate {
@@ -123,9 +130,12 @@ void ExtentPlanner::plan_history(uint32_t index, PullChanges& changes) const {
   list_versions(listed_.history, index, source_entries_[index], source_versions);
   for (const BlockEntry entry : source_versions) candidates[+entry.version].source = entry;
   int64_t added_count = 0;
-  for (const HistoryEntry& entry : select_entries(get_own_history(), {index, index + 1})) {
-    candidates[entry.version].own = entry.get_block_entry();
-    added_count -= entry.slot != kNoSlot ? 1 : 0;
+  VersionList own_versions;
+  list_versions(get_own_history(), index, is_purged_ ? own_entries_[index] : BlockEntry(),
+                own_versions);
+  for (const BlockEntry entry : own_versions) {
+    candidates[+entry.version].own = entry;
+    added_count -= entry.has_data() ? 1 : 0;
   }
   const WriteVersion oldest_source_version =
       source_versions.empty() ? UINT64_MAX : source_versions.front().version;
@@ -135,7 +145,8 @@ void ExtentPlanner::plan_history(uint32_t index, PullChanges& changes) const {
     // An entry that a missing one supersedes stays until that one is stored.
     if (version >= next_version || !is_retained(version, next_version, cuts_)) continue;
     const BlockEntry entry = candidate.source ? *candidate.source : *candidate.own;
-    const bool has_effect = entry.has_data() || version > oldest_source_version;
+    const bool has_effect =
+        entry.has_data() || version > oldest_source_version || keeps_tombstones_;
     if (!candidate.source && (is_reverting_ || (version <= source_floor_ && has_effect)) &&
         is_rule_enabled("pool.erase_missing_history")) {
       record_probe("pool.erase_missing_history");

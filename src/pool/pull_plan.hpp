@@ -59,6 +59,8 @@ class ExtentPlanner {
   WriteVersion source_floor_;
   bool is_reverting_;
   SnapshotCuts cuts_;
+  bool keeps_tombstones_;  // A tombstone then differs from no entry, as data does.
+  bool is_purged_;         // It has no newest entries of its own, only those of its cuts.
   WriteVersion own_floor_;
   const CachedExtent* own_extent_;
   ExpandedExtent own_entries_;

@@ -8,7 +8,7 @@ namespace {
 
 PoolStatus list_snapshot_blocks(const ShardContext& context, const ExtentId& id,
                                 const PoolReadRequest& request, std::vector<StoredBlock>& blocks) {
-  const SnapshotCuts cuts = context.get_map().get_cuts(request.volume_id);
+  const SnapshotCuts cuts = context.get_map().get_retained_cuts(request.volume_id);
   const SnapshotCut* cut = find_cut(cuts, request.cut_version);
   const SnapshotCut* base_cut = find_cut(cuts, request.base_cut_version);
   if (cut == nullptr || (base_cut == nullptr && request.base_cut_version != 0)) {
@@ -16,7 +16,8 @@ PoolStatus list_snapshot_blocks(const ShardContext& context, const ExtentId& id,
   }
   // Accepting a loss makes the range of the volume readable again, but no older snapshot's.
   const BaseSlice& base = context.get_base(id.base_index);
-  if (is_pool_data_lost(base, *context.get_map().find_volume(request.volume_id)) ||
+  const Volume* volume = context.get_map().find_volume(request.volume_id);
+  if ((volume != nullptr && is_pool_data_lost(base, *volume)) ||
       (base.pool_loss_version >= (base_cut != nullptr ? base_cut : cut)->cut_version &&
        is_rule_enabled("pool.fail_lost_snapshot"))) {
     return PoolStatus::kCorrupt;
@@ -59,6 +60,27 @@ PoolStatus list_read_blocks(const ShardContext& context, const ExtentId& id,
                        first_index + request.block_count);
   }
   return PoolStatus::kOk;
+}
+
+BlockBitmap list_absent_blocks(const ShardContext& context, const ExtentId& id,
+                               MapVersion cut_version) {
+  const Replica* replica = context.find_stored_replica(id.base_index);
+  ExpandedExtent entries;
+  if (replica != nullptr && cut_version != 0) {
+    const SnapshotCut cut =
+        *find_cut(context.get_map().get_retained_cuts(id.key.volume_id), cut_version);
+    const CachedExtent* extent = replica->find_resident_extent(id.key);
+    for (uint32_t index = 0; index < kBlocksPerExtent; ++index) {
+      entries[index] = find_snapshot_entry(extent, index, cut);
+    }
+  } else if (const Extent* extent = replica != nullptr ? replica->find_extent(id.key) : nullptr) {
+    entries = extent->expand_entries();
+  }
+  BlockBitmap blocks;
+  for (uint32_t index = 0; index < kBlocksPerExtent; ++index) {
+    if (entries[index].version == 0) blocks.set(index);
+  }
+  return blocks;
 }
 
 }  // namespace symblock::pool

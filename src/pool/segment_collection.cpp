@@ -121,7 +121,7 @@ size_t SegmentCollection::relocate_part(LogWriter& log, bool is_cold) {
       continue;
     }
     // The index ignores the relocation of a deleted volume's block.
-    if (index_.is_volume_deleted(block.address.volume_id) || !index_.is_current(block)) continue;
+    if (index_.is_volume_deleted(block.address) || !index_.is_current(block)) continue;
     // It may be intact, so it keeps its slot until it is repaired.
     if (unreadable_slots_.contains(block.slot)) {
       damaged_blocks_.push_back(block);
@@ -152,7 +152,7 @@ void SegmentCollection::relocate_pages(LogWriter& log) {
   std::vector<CachedExtent*> extents;
   for (int count = 0; count < kPagesPerPart && !page_ids_.empty(); ++count) {
     const ExtentId id = page_ids_.extract(page_ids_.begin()).value();
-    if (index_.is_volume_deleted(id.key.volume_id) || !contains_page(id)) continue;
+    if (index_.is_volume_deleted(id.key.get_address(0)) || !contains_page(id)) continue;
     CachedExtent& extent = *extents.emplace_back(index_.find_entry(id)->cached.get());
     for (const IndexRange range : list_history_pages(id)) {
       if (extent.history != nullptr) extent.history->invalidate_page(range);

@@ -124,7 +124,7 @@ Task<std::optional<uint64_t>> ShardContext::compute_swept_digest(uint32_t base_i
   const bool is_updated =
       co_await store.get_sweeper().update_directory(base_index, /*loads_tombstones=*/true);
   if (!is_updated) co_return std::nullopt;
-  co_return PoolIndex::compute_swept_digest(store.get_index().get_replica(base_index));
+  co_return store.get_index().compute_swept_digest(store.get_index().get_replica(base_index));
 }
 
 void ShardContext::encode_completions(const KeyRange& range, ByteVector& output) const {

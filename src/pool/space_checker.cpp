@@ -55,6 +55,30 @@ PoolStatus SpaceChecker::check_write(const ExtentId& id, const PoolSpaceRequest&
   return PoolStatus::kOk;
 }
 
+// The index lowers the capacity, and no floor releases a clone's tombstones. A long trim must still
+// reach the blocks that it frees, so those that only add tombstones pass until the margin is used.
+PoolStatus SpaceChecker::check_trim(const ExtentId& id, const PoolSpaceRequest& request) {
+  refresh_counts();
+  const uint64_t capacity = context_.metrics.capacity_bytes / kBlockSize;
+  if (complete_block_count_ * 100 < capacity * kMaxCapacityPercent ||
+      context_.find_own_replica(id.base_index)->state != ReplicaState::kInSync) {
+    return PoolStatus::kOk;
+  }
+  const Replica* replica = context_.find_stored_replica(id.base_index);
+  const CachedExtent* extent = replica == nullptr ? nullptr : replica->find_resident_extent(id.key);
+  if (extent == nullptr) return PoolStatus::kNoSpace;
+  const SnapshotCuts cuts = context_.store.get_index().get_cache().get_cuts(id.key);
+  bool adds_tombstone = false;
+  const uint32_t first_index = request.first_block % kBlocksPerExtent;
+  for (uint32_t index = first_index; index < kBlocksPerExtent; ++index) {
+    if (!request.blocks.test(index - first_index)) continue;
+    const BlockEntry entry = extent->contents.get_entry(index);
+    if (entry.has_data() && !is_in_any_snapshot(entry.version, cuts)) return PoolStatus::kOk;
+    adds_tombstone |= entry.version == 0;
+  }
+  return adds_tombstone ? PoolStatus::kNoSpace : PoolStatus::kOk;
+}
+
 bool SpaceChecker::can_grant_any_write() const {
   constexpr uint64_t kMaxBlockCount = kMaxRequestSize / kBlockSize + 1;
   const ReservationTable& reservations = context_.reservations;

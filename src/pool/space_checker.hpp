@@ -15,6 +15,8 @@ class SpaceChecker {
   // that a snapshot holds. `pending_count` new blocks are appended to the log and not committed.
   PoolStatus check_write(const ExtentId& id, const PoolSpaceRequest& request,
                          uint64_t pending_count);
+  // For a clone. The extent `id` must be resident.
+  PoolStatus check_trim(const ExtentId& id, const PoolSpaceRequest& request);
   // Ends the promises for the blocks of `records`, which are appended to the log.
   void release_promises(uint32_t base_index, ByteSpan records);
 

@@ -76,6 +76,9 @@ inline constexpr uint16_t kIoHasOtherWriters = 1U << 8;
 inline constexpr uint16_t kIoWasThrottled = 1U << 12;
 // A write without its payload, which asks for a kReserved reply (wire/reservation.hpp).
 inline constexpr uint16_t kIoNeedsReservation = 1U << 13;
+// From the home of a clone: a read or a query of its parent snapshot, which may be deleted. It has
+// no session. The reply also has the damaged blocks, which do not match their checksums.
+inline constexpr uint16_t kIoInherited = 1U << 14;
 // The request uses the reservation of a kReserved reply.
 inline constexpr uint16_t kIoHasReservation = 1U << 15;
 

@@ -38,6 +38,9 @@ struct PoolWriteRequest {
 inline constexpr uint32_t kPoolReadBitmapOnly = 1U << 0;
 // For one block. The reply ends with its version, or else the highest version that is deleted.
 inline constexpr uint32_t kPoolReadVersion = 1U << 1;
+// For a clone. The reply ends with a BlockBitmap of the whole extent, which has the blocks with
+// neither data nor a tombstone.
+inline constexpr uint32_t kPoolReadAbsent = 1U << 2;
 
 // kPoolRead: blocks of one extent, from an in-sync replica. The reply has a BlockBitmap of the
 // blocks that exist, then their checksums, then their data. So does a kCorrupt reply, in which the
@@ -68,6 +71,9 @@ struct PoolRecoverRequest {
   uint64_t tag = 0;
   RoutingKey slice_key = 0;
 };
+
+// The request is for a trim of a clone, whose tombstones take space in the index.
+inline constexpr uint64_t kPoolChecksTrim = uint64_t{1} << 32;
 
 // kPoolCheckSpace: answered with kOk if the replica has the blocks, or keeps space for them.
 struct PoolSpaceRequest {

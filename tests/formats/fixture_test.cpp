@@ -155,8 +155,8 @@ TEST_P(FormatFixture, ReplicaDigestIsUnchanged) {
   ASSERT_TRUE(disk.open(kSampleClusterId));
   ASSERT_TRUE(disk.load_index());
   pool::PoolIndex& index = disk.get_store().get_index();
-  EXPECT_EQ(pool::PoolIndex::compute_swept_digest(index.get_replica(0)), 0xb3aa8b7b1a1520a9U);
-  EXPECT_EQ(pool::PoolIndex::compute_swept_digest(index.get_replica(1)), 0xb75f9bfefd1a5ec4U);
+  EXPECT_EQ(index.compute_swept_digest(index.get_replica(0)), 0xb3aa8b7b1a1520a9U);
+  EXPECT_EQ(index.compute_swept_digest(index.get_replica(1)), 0xb75f9bfefd1a5ec4U);
 }
 
 // This release derives the expected keys, so the keys that hosts already have stay valid.

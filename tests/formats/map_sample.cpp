@@ -1,4 +1,5 @@
 #include "formats/samples.hpp"
+#include "map/clone_parents.hpp"
 #include "map/snapshot_table.hpp"
 
 namespace symblock::formats {
@@ -135,6 +136,7 @@ ClusterMap make_sample_map() {
   map.schedules = make_table(change.schedules);
   map.administrators = make_table(change.administrators);
   map.volume_cuts = index_volume_cuts(map, nullptr);
+  map.parents = index_clone_parents(map, nullptr);
   for (const BaseSliceChange& base : change.base_slices) {
     map.base_slices.push_back(std::make_shared<const BaseSlice>(base.base_slice));
   }

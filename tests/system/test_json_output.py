@@ -32,6 +32,7 @@ COMMAND_LINES = """
     snapshot create disk@second
     snapshot list
     snapshot diff disk@first disk@second
+    volume clone disk@first clone
     snapshot hold disk@first
     snapshot release disk@first
     snapshot delete disk@first disk@second

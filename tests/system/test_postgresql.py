@@ -1,17 +1,21 @@
 """PostgreSQL on ext4 on a symblock volume, attached with the agent, nbdfuse and a loop device."""
 
+import concurrent.futures
 import contextlib
 import functools
 import os
 import random
 import re
+import signal
 
 import pytest
 
 from harness import wait_until
+from postgres_check.attachment import attach_volume, mount_file_system
+from postgres_check.database import mount_database
 from postgres_check.losses import run_loss
-from postgres_check.programs import CheckFailure
-from postgres_check.steps import DatabaseHost
+from postgres_check.programs import CheckFailure, run_program
+from postgres_check.steps import BALANCE_QUERY, DatabaseHost
 from volume_data import LONG_DESTAGE_AGE, empty_caches
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="loop devices and mounts need root")
@@ -90,3 +94,66 @@ def test_check_fails_if_flushes_are_answered_from_the_caches(start_cluster):
     empty_caches(cluster)
     with pytest.raises(CheckFailure, match="transactions are missing|e2fsck|postgres exited"):
         run_loss(cluster, host, 3, 2, random.Random(1))
+
+
+@contextlib.contextmanager
+def mount_data_and_log(cluster, host, data_name, log_name, formats=False):
+    """Yields a database whose pg_wal is a link to the second volume, on another host."""
+    with contextlib.ExitStack() as stack:
+        data, log = attachments = [
+            stack.enter_context(attach_volume(cluster.create_host(f"{name}-host", name), name,
+                                              host.get_log_path(name)))
+            for name in (data_name, log_name)]
+        for attachment in attachments:
+            if formats:
+                run_program("mkfs.ext4", "-q", "-b", 4096, attachment.device_path)
+            with mount_file_system(attachment.device_path):
+                pass  # Replays the journal.
+            run_program("e2fsck", "-fn", attachment.device_path)
+        log_directory = stack.enter_context(mount_file_system(log.device_path))
+        database = stack.enter_context(
+            mount_database(data.device_path, host.get_log_path("postgres")))
+        link_path = database.data_directory / "pg_wal"
+        if formats:
+            database.create_tables()
+            run_program("mv", link_path, log_directory)
+        link_path.unlink(missing_ok=True)
+        link_path.symlink_to(log_directory / "pg_wal")
+        run_program("sync", "--file-system", database.data_directory, log_directory)
+        yield database
+
+
+def test_clones_of_a_group_snapshot_have_every_earlier_commit(start_cluster):
+    cluster = start_cluster(controllers=4, destage_age=LONG_DESTAGE_AGE, failure_timeout="1min")
+    cluster.run_command("volume", "create", "data", "log", "--size", "256M")
+    host = DatabaseHost(cluster.config_path, "data", cluster.directory / "database")
+    host.directory.mkdir()
+    with (mount_data_and_log(cluster, host, "data", "log", formats=True) as database,
+          database.run_server(), host.start_pgbench(database) as pgbench,
+          concurrent.futures.ThreadPoolExecutor() as executor):
+        host.wait_for_commits(pgbench, TRANSACTIONS_PER_STEP)
+        committed_ids = host.read_committed_ids()
+        # No cut completes while a controller is paused, so the crash is during the command.
+        cluster.send_signal("controller-2", signal.SIGSTOP)
+        creation = executor.submit(cluster.run_command, "snapshot", "create", "data@now", "log@now")
+        wait_until(lambda: cluster.run_query("snapshot", "list"), "the start of the creation")
+        assert not creation.done()
+        cluster.destroy_nodes("controller-2")
+        creation.result()
+        host.wait_for_commits(pgbench, TRANSACTIONS_PER_STEP)
+    all_ids = host.read_committed_ids()
+
+    for name in ("data", "log"):
+        cluster.run_command("volume", "clone", f"{name}@now", f"{name}-clone")
+    cluster.run_command("volume", "delete", "data", "--with-snapshots", "--accept-data-loss",
+                        "--detach")
+    with mount_data_and_log(cluster, host, "data-clone", "log-clone") as database:
+        with database.run_server():
+            stored_ids = set(database.run_query("SELECT id FROM pgbench_history").split())
+            assert committed_ids <= stored_ids < all_ids
+            assert len(set(database.run_query(BALANCE_QUERY).split("|"))) == 1
+            database.run_program("pg_amcheck", "--heapallindexed", "--parent-check")
+            with host.start_pgbench(database) as pgbench:
+                host.wait_for_commits(pgbench, TRANSACTIONS_PER_STEP)
+        database.run_program("pg_checksums", "--check")
+    assert "automatic recovery in progress" in host.get_log_path("postgres").read_text()

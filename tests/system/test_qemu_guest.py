@@ -1,4 +1,4 @@
-"""A Linux guest under software emulation, with a virtio disk on a symblock volume."""
+"""A Linux guest under software emulation, with a virtio disk on a clone."""
 
 import contextlib
 import subprocess
@@ -6,7 +6,7 @@ import urllib.parse
 
 from harness import wait_until
 from linux_guest import check_file_system, create_file_system, make_qemu_command
-from volume_data import BLOCK_SIZE, TOOL_TIMEOUT_SECONDS, run_tool
+from volume_data import BLOCK_SIZE, TOOL_TIMEOUT_SECONDS, assert_contents, run_tool
 
 
 class Guest:
@@ -53,10 +53,13 @@ def start_guest(directory, uri):
 
 def test_guest_verifies_its_disk_through_node_failures(start_cluster, scratch_directory):
     cluster = start_cluster(controllers=4)
-    cluster.create_volume("guest", "64M")
-    uri = cluster.get_volume_uri("guest")
+    cluster.create_volume("image", "64M")
     image_path = scratch_directory / "disk.raw"
-    create_file_system(uri, image_path)
+    create_file_system(cluster.get_volume_uri("image"), image_path)
+    image = image_path.read_bytes()
+    cluster.run_command("snapshot", "create", "image@empty")
+    cluster.run_command("volume", "clone", "image@empty", "guest", "sibling")
+    uri = cluster.get_volume_uri("guest")
 
     with start_guest(scratch_directory, uri) as guest:
         guest.wait_for_rounds()
@@ -74,3 +77,4 @@ def test_guest_verifies_its_disk_through_node_failures(start_cluster, scratch_di
         cluster.start_node("agent")
         guest.wait_for_rounds()
         check_file_system(uri, image_path, guest.finish())
+    assert_contents(cluster, "sibling", image)

@@ -10,6 +10,7 @@
 #include <span>
 
 #include "history/check_state.hpp"
+#include "history/clone_reads.hpp"
 #include "history/register_checker.hpp"
 #include "history/snapshot_reads.hpp"
 
@@ -266,6 +267,10 @@ class Checker {
 }  // namespace
 
 std::vector<Violation> check_history(const History& history, const CheckOptions& options) {
+  if (history.has_clones()) {
+    const History expanded_history = move_snapshot_reads(expand_clone_reads(history));
+    return Checker(expanded_history, options).find_violations();
+  }
   if (std::ranges::any_of(history.get_operations(), &RecordedOperation::is_snapshot_read)) {
     const History moved_history = move_snapshot_reads(history);
     return Checker(moved_history, options).find_violations();

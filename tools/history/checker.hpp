@@ -42,7 +42,8 @@ struct CheckOptions {
 };
 
 // A single read is a snapshot of each 4 KiB block, but not of its whole range. All reads of a
-// snapshot must show one instant during its creation, and each write wholly or not at all.
+// snapshot must show one instant during its creation, and each write wholly or not at all. A clone
+// starts with the contents of its snapshot.
 std::vector<Violation> check_history(const History& history, const CheckOptions& options = {});
 
 // Returns a name such as "stale_read".

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <span>
 #include <string>
 #include <vector>
@@ -32,6 +33,9 @@ enum class OperationKind : uint8_t {
   kPoolLoss = 7,  // The same with any earlier value, or zeros.
   // Of a group of volumes, at one instant. Has no volume and no range.
   kCreateSnapshot = 8,
+  // Of the volume, from the snapshot `write_id` of the volume whose ID is in `offset`. It precedes
+  // every other operation of the clone, also in the order of History::add_operation.
+  kCreateClone = 9,
 };
 
 enum class Outcome : uint8_t {
@@ -62,6 +66,7 @@ struct RecordedOperation {
   [[nodiscard]] bool is_snapshot_read() const {
     return kind == OperationKind::kRead && write_id != 0;
   }
+  [[nodiscard]] VolumeId get_parent_id() const { return offset; }  // Of kCreateClone.
   [[nodiscard]] bool is_loss() const {
     return kind == OperationKind::kCacheLoss || kind == OperationKind::kPoolLoss;
   }
@@ -76,7 +81,7 @@ struct SectorRun {
   uint64_t sector_count = 0;
 };
 
-// Every volume starts as zeros. Operations may be added in any order.
+// Every volume but a clone starts as zeros. Operations may be added in any order.
 class History {
  public:
   // Returns the operation's index. `runs` covers a successful read, and is otherwise empty.
@@ -92,6 +97,9 @@ class History {
 
   [[nodiscard]] const std::vector<RecordedOperation>& get_operations() const { return operations_; }
   [[nodiscard]] std::span<const SectorRun> get_runs(size_t index) const;
+  [[nodiscard]] bool has_clones() const { return !ancestor_ids_.empty(); }
+  // Returns the volumes whose writes a clone may inherit.
+  [[nodiscard]] std::span<const VolumeId> get_ancestor_ids(VolumeId volume_id) const;
   // Returns one line with the operation's range, times, outcome and, for a read, its first runs.
   [[nodiscard]] std::string describe_operation(size_t index) const;
 
@@ -104,11 +112,12 @@ class History {
   std::vector<RecordedOperation> operations_;
   std::vector<RunRange> run_ranges_;
   std::vector<SectorRun> runs_;
+  std::map<VolumeId, std::vector<VolumeId>> ancestor_ids_;
 };
 
 // Appends to `runs` what `data`, read from byte `offset` of the volume, holds.
 void append_sector_runs(ByteSpan data, VolumeId volume_id, uint64_t offset,
-                        std::vector<SectorRun>& runs);
+                        std::vector<SectorRun>& runs, std::span<const VolumeId> ancestor_ids = {});
 
 // Returns "write N", "zeros", "misplaced data" or "corrupt data".
 std::string describe_contents(WriteId write_id);

@@ -69,6 +69,11 @@ SpaceVerdict check_pool_space(HomeContext& home, Request& request) {
   if (std::ranges::any_of(home.space.get_accounts(), &SpaceAccount::expects_space)) {
     check.flags = kPoolExpectsSpace;
   }
+  // Only a clone's whole blocks are checked for a trim. A part's header is no host's trim.
+  if (request.header.operation == IoOperation::kTrim && request.is_aligned() &&
+      !request.is_part()) {
+    check.flags |= kPoolChecksTrim;
+  }
   for (uint32_t index = 0; index < request.block_count; ++index) {
     // A dirty block has its space already, unless a snapshot keeps that.
     const Slot* slot = home.shard.cache.arena.find({check.volume_id, check.first_block + index});

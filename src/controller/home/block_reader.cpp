@@ -61,6 +61,11 @@ std::optional<BlockView> BlockReader::find_committed_block(const Request& reques
   }
   const auto index = static_cast<uint32_t>(block_index - fetch.first_block);
   if (!fetch.valid_blocks.test(index)) return std::nullopt;
+  if (fetch.parent_blocks && fetch.inherited_blocks.test(index)) [[unlikely]] {
+    const RecordView blocks = fetch.parent_blocks->get_record();
+    const auto position = static_cast<uint32_t>(block_index - fetch.parent_blocks->first_block);
+    return BlockView{blocks.get_block(position), blocks.get_checksum(position)};
+  }
   const auto bitmap = load_value<BlockBitmap>(fetch.reply.data());
   if (!bitmap.test(index)) return BlockView{kZeroBlock, get_zero_checksum(), false};
   const RecordView blocks{{.block_count = bitmap.count_below(fetch.block_count)},
@@ -100,13 +105,24 @@ void BlockReader::prefetch_blocks(Request& request) {
 bool BlockReader::start_fetch(Request& request, uint64_t first_block, uint32_t block_count) {
   Fetch& fetch = request.fetch;
   // Blocks that were cached at the first attempt may have been evicted since.
-  if (fetch.state == Fetch::State::kDone) {
+  const bool is_repeated = fetch.state == Fetch::State::kDone;
+  if (is_repeated) {
     record_probe("controller.fetch_repeated");
     first_block = request.first_block;
     block_count = request.block_count;
   }
-  const uint32_t flags =
+  uint32_t flags =
       request.header.operation == IoOperation::kQueryAllocation ? kPoolReadBitmapOnly : 0;
+  fetch.inheritance_tag = 0;
+  if (may_inherit(request, first_block)) [[unlikely]] {
+    const auto& entry = get_or_add_inheritance(request.get_cached_volume_id(), first_block);
+    if (const auto blocks = select_inherited_blocks(request, entry, first_block, block_count);
+        blocks && !is_repeated) {
+      return start_inherited_fetch(request, first_block, block_count, *blocks);
+    }
+    fetch.inheritance_tag = entry.tag;
+    flags |= kPoolReadAbsent;
+  }
   const auto handle_reply = [this, &request](PoolStatus status, ByteSpan body) {
     finish_fetch(request, status, body);
   };
@@ -133,6 +149,7 @@ bool BlockReader::start_fetch(Request& request, uint64_t first_block, uint32_t b
   fetch.first_block = first_block;
   fetch.block_count = block_count;
   fetch.valid_blocks = {};
+  fetch.parent_blocks = nullptr;
   for (uint32_t index = 0; index < block_count; ++index) {
     const Slot* slot =
         home_.shard.cache.arena.find({request.get_cached_volume_id(), first_block + index});
@@ -163,6 +180,11 @@ void BlockReader::invalidate_fetch(Request& request, const RecordHeader& header)
 
 void BlockReader::finish_fetch(Request& request, PoolStatus status, ByteSpan body) {
   Fetch& fetch = request.fetch;
+  BlockBitmap absent_blocks;
+  if (fetch.inheritance_tag != 0 && body.size() >= sizeof absent_blocks) [[unlikely]] {
+    absent_blocks = load_value<BlockBitmap>(body.last(sizeof absent_blocks).data());
+    body = body.first(body.size() - sizeof absent_blocks);
+  }
   // The request fails only if it uses a damaged block, which a cached version may have replaced.
   fetch.has_damaged_block = status == PoolStatus::kCorrupt;
   if (fetch.has_damaged_block &&
@@ -195,17 +217,24 @@ void BlockReader::finish_fetch(Request& request, PoolStatus status, ByteSpan bod
       return;
     }
   }
-  if (status == PoolStatus::kOk && is_complete_reply(request, body)) {
-    fetch.state = Fetch::State::kDone;
-    fetch.reply.assign(body.begin(), body.end());
-    if (request.header.operation == IoOperation::kRead && !request.is_part() &&
-        !fetch.has_damaged_block) {
-      cache_fetched_blocks(request);
-    }
-  } else {
+  if (status != PoolStatus::kOk || !is_complete_reply(request, body)) {
     fetch.state = Fetch::State::kNone;
     ++fetch.failure_count;
     home_.start_pool_backoff();
+    return home_.get_home().get_executor().resume_request(request);
+  }
+  fetch.reply.assign(body.begin(), body.end());
+  if (fetch.inheritance_tag == 0 || !find_inherited_blocks(request, absent_blocks)) [[likely]] {
+    return complete_fetch(request);
+  }
+  if (!start_parent_read(request)) finish_parent_read(request, nullptr);
+}
+
+void BlockReader::complete_fetch(Request& request) {
+  request.fetch.state = Fetch::State::kDone;
+  if (request.header.operation == IoOperation::kRead && !request.is_part() &&
+      !request.fetch.has_damaged_block) {
+    cache_fetched_blocks(request);
   }
   home_.get_home().get_executor().resume_request(request);
 }
@@ -215,8 +244,11 @@ void BlockReader::cache_fetched_blocks(const Request& request) {
   for (uint32_t index = 0; index < fetch.block_count && home_.shard.cache.can_allocate(1);
        ++index) {
     const BlockAddress address{request.get_cached_volume_id(), fetch.first_block + index};
-    if (!fetch.valid_blocks.test(index) || home_.shard.cache.arena.find(address) != nullptr)
+    if (!fetch.valid_blocks.test(index) ||
+        (fetch.parent_blocks && fetch.inherited_blocks.test(index)) ||
+        home_.shard.cache.arena.find(address) != nullptr) {
       continue;
+    }
     if (const auto block = find_committed_block(request, address.block_index)) {
       home_.cache.add_clean(address, block->data, block->checksum);
     }

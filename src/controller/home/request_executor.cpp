@@ -64,6 +64,16 @@ IoStatus check_snapshot_read(const HomeContext& home, const IoRequest& header) {
              : IoStatus::kRetry;
 }
 
+// The clone's home has checked its host's access, and a clone's parent is always durable.
+IoStatus check_inherited_read(const HomeContext& home, const Request& request) {
+  const IoRequest& header = request.header;
+  if (!request.is_within_slice(home.slice)) return IoStatus::kRetry;
+  const SnapshotCuts cuts = home.shard.get_map().get_retained_cuts(header.volume_id);
+  if (find_cut(cuts, header.cut_version) == nullptr) return IoStatus::kNoVolume;
+  return is_snapshot_range_lost(home.get_base_slice(), header.cut_version) ? IoStatus::kDataLost
+                                                                           : IoStatus::kOk;
+}
+
 }  // namespace
 
 RequestExecutor::RequestExecutor(HomeContext& home, BlockReader& reader, BlockRepairer& repairer,
@@ -126,7 +136,8 @@ RequestExecutor::Outcome RequestExecutor::execute_request(Request& request) {
   const Outcome outcome = try_execute(request);
   auto reservation = std::move(reservation_);
   if (outcome == Outcome::kHandled) return outcome;
-  if (request.part.is_speculative != 0 ||
+  // A waiting inherited read would hold up its sender's reads of other slices.
+  if (request.part.is_speculative != 0 || request.is_inherited() ||
       (outcome != Outcome::kNeedsSpace && home_.shard.admission.must_return_part(request))) {
     return finish_request(request, IoStatus::kRetry);
   }
@@ -222,6 +233,7 @@ IoStatus RequestExecutor::check_host_request(Request& request) const {
   const auto* volume = home_.shard.router.find_volume(header.volume_id);
   if (volume == nullptr) return IoStatus::kNoVolume;
   request.policy = volume->policy;
+  request.may_be_clone = volume->is_clone;
   if (header.offset + header.length > volume->size) return IoStatus::kOutOfRange;
   if (request.is_read_only() && !request.is_within_slice(home_.slice)) return IoStatus::kRetry;
   if (header.cut_version != 0) [[unlikely]] {
@@ -240,6 +252,9 @@ IoStatus RequestExecutor::check_host_request(Request& request) const {
 }
 
 RequestExecutor::Outcome RequestExecutor::try_execute(Request& request) {
+  if (request.is_inherited()) [[unlikely]] {
+    return try_inherited_read(request);
+  }
   if (const IoStatus status = request.is_part() ? check_part(request) : check_host_request(request);
       status != IoStatus::kOk) {
     return finish_request(request, status);
@@ -259,6 +274,15 @@ RequestExecutor::Outcome RequestExecutor::try_execute(Request& request) {
     return Outcome::kNeedsEvent;
   }
   if (has_record_before_recovery(home_, log_, request)) return Outcome::kNeedsEvent;
+  return request.header.operation == IoOperation::kRead ? try_read(request) : try_query(request);
+}
+
+// A snapshot never changes, so even a former home's answer needs no confirmation.
+RequestExecutor::Outcome RequestExecutor::try_inherited_read(Request& request) {
+  if (const IoStatus status = check_inherited_read(home_, request); status != IoStatus::kOk) {
+    return finish_request(request, status);
+  }
+  if (!home_.is_active()) return Outcome::kNeedsEvent;
   return request.header.operation == IoOperation::kRead ? try_read(request) : try_query(request);
 }
 
@@ -301,7 +325,7 @@ RequestExecutor::Outcome RequestExecutor::try_read(Request& request) {
       } else if (request.fetch.has_damaged_block) {
         integrity = verify_block(block->data, block->checksum);
       }
-      if (integrity != BlockIntegrity::kIntact && !request.is_part() &&
+      if (integrity != BlockIntegrity::kIntact && !request.is_part() && !request.is_inherited() &&
           is_rule_enabled("fail_damaged_reads")) {
         return finish_request(request, IoStatus::kDataLost);
       }
@@ -325,7 +349,7 @@ RequestExecutor::Outcome RequestExecutor::try_read(Request& request) {
   }
   home_.shard.router.send_blocks(request.reply, {checksums.data(), checksums.size()},
                                  {blocks.data(), blocks.size()});
-  if (!request.is_part()) ++home_.shard.metrics.host_operation_count;
+  if (!request.is_part() && !request.is_inherited()) ++home_.shard.metrics.host_operation_count;
   home_.shard.router.release_request(request);
   return Outcome::kHandled;
 }
@@ -343,7 +367,7 @@ RequestExecutor::Outcome RequestExecutor::try_query(Request& request) {
           home_.shard.router.send_reply(request.reply, IoStatus::kOk, sizeof bitmap)) {
     store_value(output, bitmap);
   }
-  ++home_.shard.metrics.host_operation_count;
+  if (!request.is_inherited()) ++home_.shard.metrics.host_operation_count;
   home_.shard.router.release_request(request);
   return Outcome::kHandled;
 }

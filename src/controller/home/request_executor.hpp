@@ -47,9 +47,10 @@ class RequestExecutor {
   // Queues and reads: request_executor.cpp.
   Outcome execute_request(Request& request);
   Outcome try_execute(Request& request);
-  // Also sets the request's policy.
+  // Also sets the request's policy and may_be_clone.
   [[nodiscard]] IoStatus check_host_request(Request& request) const;
   Outcome finish_request(Request& request, IoStatus status);
+  Outcome try_inherited_read(Request& request);
   Outcome confirm_read(Request& request);
   Outcome try_read(Request& request);
   Outcome try_query(Request& request);

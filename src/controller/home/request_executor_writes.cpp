@@ -311,9 +311,13 @@ std::optional<RequestExecutor::Outcome> RequestExecutor::load_edge_blocks(Reques
                      is_missing[0] && is_missing[1] ? request.block_count : 1);
 }
 
-// A block that keeps any data was allocated before, but a snapshot may keep that version.
+// A block that keeps any data was allocated before, but a snapshot or a parent may keep that
+// version.
 bool RequestExecutor::is_allocating_trim(const Request& trim, const EdgeBlocks& edges) const {
-  return !trim.is_aligned() && !home_.shard.cache.get_cuts(trim.header.volume_id).empty() &&
+  return !trim.is_aligned() &&
+         (!home_.shard.cache.get_cuts(trim.header.volume_id).empty() ||
+          (reader_.may_inherit(trim, trim.first_block) &&
+           is_rule_enabled("inherited_trim_needs_space"))) &&
          !edges.is_emptied_by(trim) && is_rule_enabled("partial_trim_needs_space");
 }
 
@@ -345,11 +349,14 @@ RequestExecutor::Outcome RequestExecutor::append_request(Request& request) {
     return Outcome::kNeedsEvent;
   }
   const bool needs_space = !is_trim || is_allocating_trim(request, edges);
+  // try_write has checked a write, and its coordinator a part.
+  if (is_trim && !request.is_part() &&
+      (needs_space || (reader_.may_inherit(request, request.first_block) &&
+                       is_rule_enabled("limit_clone_tombstones"))) &&
+      home_.space.requires_overwrite(1)) {
+    if (const auto outcome = check_overwrite(request)) return *outcome;
+  }
   if (needs_space) {
-    // try_write has checked a write, and its coordinator a part.
-    if (is_trim && !request.is_part() && home_.space.requires_overwrite(1)) {
-      if (const auto outcome = check_overwrite(request)) return *outcome;
-    }
     if (const auto outcome = admit_write(request)) return *outcome;
   }
   const auto covered_requests =

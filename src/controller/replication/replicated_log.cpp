@@ -176,6 +176,9 @@ void ReplicatedLog::prepare_header(RecordHeader& header, MapVersion intent_versi
   if (header.is_deletion() && !is_auxiliary_block(header.first_block)) {
     header.flags |= kRecordNeedsPool;
   }
+  if (volume == nullptr || volume->is_clone) [[unlikely]] {
+    reader_.end_inheritance(header);
+  }
 }
 
 LogRecord& ReplicatedLog::append_without_data(const RecordHeader& header) {

@@ -178,10 +178,21 @@ class ShardListing final : public Listing {
         .extent_count = extents.get_extent_count(),
         .cut_version = is_rule_enabled("list_snapshot_extents") ? request.cut_version : 0,
         .base_cut_version = get_base_cut_version(request)};
+    const auto send_listings = [&](const PoolListRequest& listing) {
+      return std::ranges::all_of(base_indexes, [&](const auto& entry) {
+        return context.pool.send_listing(entry.first, listing, entry.second, add_part());
+      });
+    };
+    const auto list_ancestor = [&](const Ancestor& ancestor) {
+      PoolListRequest listing = pool_request;
+      listing.volume_id = ancestor.volume_id;
+      listing.cut_version = ancestor.cut.cut_version;
+      return send_listings(listing);
+    };
     // A process that is not admitted yet has none of the homes that the map lists for it.
-    return !homes_.empty() && std::ranges::all_of(base_indexes, [&](const auto& entry) {
-      return context.pool.send_listing(entry.first, pool_request, entry.second, add_part());
-    });
+    return !homes_.empty() && send_listings(pool_request) &&
+           (pool_request.base_cut_version != 0 || !is_rule_enabled("list_ancestors") ||
+            std::ranges::all_of(map.get_ancestors(request.volume_id), list_ancestor));
   }
 
   // A replica may have applied a trim that has not committed yet.

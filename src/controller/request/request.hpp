@@ -18,7 +18,9 @@
 
 namespace symblock {
 
-// A request's read of uncached blocks from the pool.
+struct ParentBlocks;
+
+// A request's read of uncached blocks from the pool, and for a clone from its parent's home.
 struct Fetch {
   enum class State : uint8_t { kNone, kInFlight, kDone };
 
@@ -30,6 +32,10 @@ struct Fetch {
   ByteVector reply;
   bool has_damaged_block = false;  // One in `reply` is damaged on every replica.
   uint32_t failure_count = 0;
+  uint64_t inheritance_tag = 0;  // For a clone: that of its InheritanceCache::Entry. Otherwise 0.
+  // If not null, it has the contents of `inherited_blocks`, which `reply` lacks.
+  std::shared_ptr<const ParentBlocks> parent_blocks;
+  BlockBitmap inherited_blocks;
 };
 
 // The state of a write's kPoolCheckSpace. After kFailed the home asks again.
@@ -55,6 +61,7 @@ struct Request {
   uint32_t block_count = 0;
   MapVersion map_version = 0;                    // Of the frame.
   WritePolicy policy = WritePolicy::kWriteBack;  // Of a host request's volume, at its home.
+  bool may_be_clone = true;                      // Likewise.
   uint64_t arrival_number = 0;                   // In this shard.
   uint64_t read_sequence = 0;  // Orders a slice's reads for confirmation. 0 until it has one.
   ByteSpan payload;            // In the received frame, or in payload_storage.
@@ -69,6 +76,7 @@ struct Request {
 
   [[nodiscard]] bool is_queued() const { return queue_hook.is_linked() || age_hook.is_linked(); }
   [[nodiscard]] bool is_part() const { return part.operation != PartOperation{}; }
+  [[nodiscard]] bool is_inherited() const { return (header.flags & kIoInherited) != 0; }
   [[nodiscard]] bool is_read_only() const { return !is_mutation(header.operation); }
   [[nodiscard]] bool is_aligned() const {
     return (header.offset | header.length) % kBlockSize == 0;

@@ -22,9 +22,13 @@ constexpr size_t kMapNoticesPerBatch = 8;
 
 bool is_well_formed(const Request& request) {
   const IoRequest& header = request.header;
-  if ((header.flags & ~(kIoNeedsReservation | kIoHasReservation | kIoFua | kIoNeedsCredit |
-                        kIoNeedsConnectionCredit | kIoHasBacklog | kIoCancel | kIoCombine |
-                        kIoLeader | kIoHasOtherWriters | kIoWasThrottled)) != 0)
+  if (request.is_inherited() &&
+      (header.flags != kIoInherited || header.cut_version == 0 || request.is_part())) {
+    return false;
+  }
+  if ((header.flags & ~(kIoInherited | kIoNeedsReservation | kIoHasReservation | kIoFua |
+                        kIoNeedsCredit | kIoNeedsConnectionCredit | kIoHasBacklog | kIoCancel |
+                        kIoCombine | kIoLeader | kIoHasOtherWriters | kIoWasThrottled)) != 0)
     return false;
   if ((header.flags & kIoCombine) != 0 && !get_request_range(header).can_combine(header.flags)) {
     return false;
@@ -63,7 +67,8 @@ Reservation make_reservation(const IoRequest& header, bool is_host, bool is_part
   } else if (header.operation == IoOperation::kFlush) {
     memory_class = kFlush;
   } else if (!is_host) {
-    memory_class = kForwarded;
+    // ParentReader has its own bound, and forwarded requests wait for its reads.
+    memory_class = (header.flags & kIoInherited) != 0 ? kNone : kForwarded;
   } else if (is_mutation(header.operation)) {
     memory_class = is_bulk ? kBulkWrite : kSmallWrite;
   }
@@ -170,7 +175,7 @@ RequestArrival RequestAdmission::receive_request(Channel& channel, const Message
   }
   // A request with a reservation replaces one that the connection's credit has allowed.
   if (requester.is_host &&
-      ((header.flags & kIoLeader) != 0 || budget_.has_excess_output(account) ||
+      ((header.flags & (kIoLeader | kIoInherited)) != 0 || budget_.has_excess_output(account) ||
        (requester.cost >= kMaxConnectionCost && header.operation != IoOperation::kPing &&
         !(has_memory && claims_reservation)))) [[unlikely]] {
     return {};
@@ -181,7 +186,8 @@ RequestArrival RequestAdmission::receive_request(Channel& channel, const Message
 IoStatus RequestAdmission::check_request(const Request& request) const {
   if (!is_well_formed(request)) return IoStatus::kInvalid;
   // The home repeats these checks at each attempt, since the map may change while a request waits.
-  if (request.is_part() || !is_rule_enabled("check_before_charge")) return IoStatus::kOk;
+  if (request.is_part() || request.is_inherited() || !is_rule_enabled("check_before_charge"))
+    return IoStatus::kOk;
   const RequestRouter& router = context_.router;
   if (const IoStatus status = router.check_permission(request); status != IoStatus::kOk) {
     return status;

@@ -94,6 +94,7 @@ bool RequestRouter::handle_message(Channel& channel, const Message& message) {
   request.arrival_number = ++arrival_count_;
   request.part = *part;
   request.policy = WritePolicy::kWriteBack;
+  request.may_be_clone = true;
   request.map_version = message.map_version;
   request.payload = body;
   request.first_block = header->offset / kBlockSize;
@@ -423,6 +424,7 @@ void RequestRouter::release_request(Request& request) {
   context_.intent_budget.cancel_reservation(request);
   recycle_buffer(request.payload_storage);
   recycle_buffer(request.fetch.reply);
+  if (request.may_be_clone) request.fetch.parent_blocks = nullptr;
   requests_.release(request);
 }
 
@@ -440,17 +442,19 @@ void RequestRouter::handle_map(const ClusterMap* previous) {
              volume->policy,
              get_ignored_losses(*volume),
              needs_mark(*volume),
+             !volume->ancestors.empty(),
              entry.has_unreported_write,
              entry.writers,
              entry.session_writes};
   };
   map.volumes->for_each_change(find_table(previous, &ClusterMap::volumes), update_volume);
-  map.volume_cuts->for_each_change(
-      find_table(previous, &ClusterMap::volume_cuts),
-      [&volume_cuts = context_.cache.volume_cuts](VolumeId id, const auto* cuts) {
-        volume_cuts.erase(id);
-        if (cuts != nullptr) volume_cuts.emplace(id, *cuts);
-      });
+  const auto update_cuts = [&map, &volume_cuts = context_.cache.volume_cuts](VolumeId id, auto) {
+    volume_cuts.erase(id);
+    const SnapshotCuts cuts = map.get_retained_cuts(id);
+    if (!cuts.empty()) volume_cuts.try_emplace(id, cuts.begin(), cuts.end());
+  };
+  map.volume_cuts->for_each_change(find_table(previous, &ClusterMap::volume_cuts), update_cuts);
+  map.parents->for_each_change(find_table(previous, &ClusterMap::parents), update_cuts);
   if (previous == nullptr || previous->nodes != map.nodes) {
     context_.intent_budget.handle_map(map);
     shard_times_.adopt_nodes(map);

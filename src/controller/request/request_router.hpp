@@ -31,6 +31,7 @@ class RequestRouter final : public ScheduledRequestHandler {
     WritePolicy policy = WritePolicy::kWriteBack;
     LossVersions ignored_losses;
     bool needs_mark = false;
+    bool is_clone = false;
     mutable bool has_unreported_write = false;  // Belongs to MarkReporter.
     mutable VolumeWriters writers;
     mutable LastWrites session_writes;  // Belongs to SoleWriterTable.
@@ -73,6 +74,7 @@ class RequestRouter final : public ScheduledRequestHandler {
   // Includes released ones, which are in no queue.
   [[nodiscard]] auto& get_requests() { return requests_.get_objects(); }
   [[nodiscard]] uint64_t get_arrival_count() const { return arrival_count_; }
+  [[nodiscard]] size_t get_max_forwarded_bytes() const { return max_forwarded_bytes_; }
   RecentWrites& get_recent_writes() { return recent_writes_; }
   // The other shards' times. They are relayed to hosts, and play no part in this shard's checks.
   ShardTimes& get_shard_times() { return shard_times_; }

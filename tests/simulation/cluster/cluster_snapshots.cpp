@@ -37,6 +37,7 @@ void SimulatedCluster::submit_snapshot_creation(const std::vector<Volume>& volum
         return environment_.report_failure("snapshot {} is not closed at its command's reply", id);
       }
       for (const VolumeId volume_id : snapshot.volume_ids) {
+        checker_.record_snapshot_cut(history_id, volume_id, snapshot.cut_version);
         handles.push_back(
             {*map->find_volume(volume_id), name, id, snapshot.cut_version, history_id});
       }

@@ -223,12 +223,14 @@ void FaultInjector::recover_cluster() {
   set_noise(false);
   network_.heal();
   cluster_.start_all();
+  workload_.set_clones_paused(true);  // The lost volumes must not be purged during their recovery.
   cluster_.poll_until("the admin requests complete", [&] {
     return pending_admin_request_count_ == 0 && !workload_.is_replacing_volume();
   });
   cluster_.wait_for_redundancy();
   cluster_.refresh_host_maps();
   restore_lost_volumes();
+  workload_.set_clones_paused(false);
 }
 
 void FaultInjector::restore_lost_volumes() {

@@ -112,6 +112,9 @@ void PromiseChecker::add_map(const MapPointer& map) {
   const ClusterMap& previous = *maps_[map->version - 2];
   check_removed_snapshots(previous, *map);
   if (previous.volumes == map->volumes) return;
+  for (const auto& [id, volume] : *map->volumes) {
+    if (!volume.ancestors.empty() && !clone_ancestors_.contains(id)) record_clone(volume);
+  }
   for (const auto& [id, volume] : *previous.volumes) {
     const Volume* successor = map->find_volume(id);
     if (successor != nullptr && successor->accepted_loss_version != volume.accepted_loss_version &&
@@ -152,6 +155,40 @@ history::WriteId PromiseChecker::begin_snapshot_creation() {
 void PromiseChecker::end_snapshot_creation(history::WriteId snapshot_id) {
   history_.complete_operation(snapshot_id - 1, ++event_time_, Outcome::kOk, 0);
   spdlog::info("complete {}", history_.describe_operation(snapshot_id - 1));
+}
+
+void PromiseChecker::record_clone(const Volume& clone) {
+  record_probe(clone.ancestors.size() == 1 ? "simulation.clone" : "simulation.clone_of_clone");
+  clone_ancestors_[clone.id] = clone.ancestors;
+  const Ancestor& parent = clone.ancestors.front();
+  const history::EventTime time = ++event_time_;
+  const size_t index = history_.add_operation(
+      {.kind = OperationKind::kCreateClone,
+       .outcome = Outcome::kOk,
+       .volume_id = clone.id,
+       .offset = parent.volume_id,
+       .write_id = snapshot_ids_.at({parent.volume_id, parent.cut.cut_version}),
+       .invocation_time = time,
+       .response_time = time});
+  spdlog::info(history_.describe_operation(index));
+}
+
+// Whether the request reads a block that an ancestor has lost. A change reads only its edge blocks.
+bool PromiseChecker::has_unreadable_ancestor(const HostRequest& request) const {
+  const auto entry = clone_ancestors_.find(request.volume.id);
+  if (entry == clone_ancestors_.end() || request.type == RequestType::kQueryAllocation)
+    return false;
+  const uint64_t end = request.offset + request.length;
+  return std::ranges::any_of(get_touched_blocks(request.offset, request.length), [&](auto block) {
+    const auto is_unreadable = [&](const Ancestor& ancestor) {
+      const RoutingKey key = get_routing_key(ancestor.volume_id, block);
+      return damaged_blocks_.contains({ancestor.volume_id, block}) ||
+             is_snapshot_range_lost(get_map()->get_base_slice(key), ancestor.cut.cut_version);
+    };
+    const bool is_edge = block * kBlockSize < request.offset || (block + 1) * kBlockSize > end;
+    return (request.type == RequestType::kRead || is_edge) &&
+           std::ranges::any_of(entry->second, is_unreadable);
+  });
 }
 
 // No loss of caches and no acceptance affects a durable snapshot.
@@ -413,6 +450,7 @@ void PromiseChecker::record_unallocated_blocks(const HostRequest& request) {
 }
 
 bool PromiseChecker::is_error_justified(const HostRequest& request) const {
+  if (request.error == EIO && has_unreadable_ancestor(request)) return true;
   if (request.snapshot_id != 0 && (request.error == ENODEV || request.error == EIO)) {
     return is_snapshot_error_justified(request);
   }
@@ -442,6 +480,10 @@ bool PromiseChecker::is_space_error_justified(const HostRequest& request) const 
     return request.type == RequestType::kFlush || (request.is_fua && may_be_repeated) ||
            std::ranges::any_of(blocks, std::bind_front(is_block_written, std::cref(request)));
   }
+  // It may copy an inherited block, or add a tombstone.
+  if (request.type == RequestType::kTrim && clone_ancestors_.contains(request.volume.id)) {
+    return environment_.options.may_fill_pool;
+  }
   const history::EventTime cut_time = get_last_cut_time(request);
   // A trim writes no block that is unallocated.
   if (!environment_.options.may_fill_pool ||
@@ -459,7 +501,7 @@ bool PromiseChecker::is_space_error_justified(const HostRequest& request) const 
 history::EventTime PromiseChecker::get_last_cut_time(const HostRequest& request) const {
   history::EventTime time = 0;
   for (const MapPointer& map : get_maps_since(request.host_map_version)) {
-    for (const SnapshotCut& cut : map->get_cuts(request.volume.id)) {
+    for (const SnapshotCut& cut : map->get_retained_cuts(request.volume.id)) {
       time = std::max(time, cut.close_version == kOpenCloseVersion
                                 ? event_time_
                                 : map_times_[cut.close_version - 1]);
@@ -537,7 +579,11 @@ void PromiseChecker::check_history() {
 std::set<uint64_t> PromiseChecker::list_written_blocks(VolumeId volume_id) const {
   std::set<uint64_t> blocks;
   for (const RecordedOperation& operation : history_.get_operations()) {
-    if (operation.kind != OperationKind::kWrite || operation.volume_id != volume_id) continue;
+    if (operation.kind != OperationKind::kWrite ||
+        (operation.volume_id != volume_id &&
+         std::ranges::count(history_.get_ancestor_ids(volume_id), operation.volume_id) == 0)) {
+      continue;
+    }
     for (const uint64_t block : get_touched_blocks(operation.offset, operation.length)) {
       blocks.insert(block);
     }

@@ -68,6 +68,11 @@ class PromiseChecker {
   // Returns the snapshot's ID in the history.
   history::WriteId begin_snapshot_creation();
   void end_snapshot_creation(history::WriteId snapshot_id);
+  // Must precede the snapshot's clones, which add_map adds to the history.
+  void record_snapshot_cut(history::WriteId snapshot_id, VolumeId volume_id,
+                           MapVersion cut_version) {
+    snapshot_ids_[{volume_id, cut_version}] = snapshot_id;
+  }
   void begin_snapshot_deletion(VolumeId volume_id, MapVersion cut_version) {
     deleted_snapshots_.emplace(volume_id, cut_version);
   }
@@ -81,6 +86,7 @@ class PromiseChecker {
   // Reports the first violation of linearizability, atomicity or exactly-once.
   void check_history();
   [[nodiscard]] const history::History& get_history() const { return history_; }
+  // Also returns those of a clone's ancestors.
   [[nodiscard]] std::set<uint64_t> list_written_blocks(VolumeId volume_id) const;
   // Counts the flushes and FUA requests that have promised durability.
   [[nodiscard]] uint64_t get_durable_response_count() const { return durable_response_count_; }
@@ -101,6 +107,8 @@ class PromiseChecker {
   void record_durability(const HostRequest& request);
   void check_removed_snapshots(const ClusterMap& previous, const ClusterMap& map);
   [[nodiscard]] bool is_snapshot_error_justified(const HostRequest& request) const;
+  void record_clone(const Volume& clone);
+  [[nodiscard]] bool has_unreadable_ancestor(const HostRequest& request) const;
   void check_cache_losses(const ClusterMap& map);
   void check_pool_losses(const ClusterMap& map);
   [[nodiscard]] size_t count_destroyed(const Incarnations& incarnations) const;
@@ -136,6 +144,8 @@ class PromiseChecker {
   std::set<SessionId> closed_sessions_;
   std::set<VolumeId> deleted_volumes_;
   std::set<std::pair<VolumeId, MapVersion>> deleted_snapshots_;
+  std::map<std::pair<VolumeId, MapVersion>, history::WriteId> snapshot_ids_;
+  std::map<VolumeId, std::vector<Ancestor>> clone_ancestors_;
   std::map<VolumeId, history::EventTime> acceptance_times_;  // Of the newest accepted loss.
 };
 

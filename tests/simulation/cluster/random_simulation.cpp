@@ -99,6 +99,8 @@ ClusterOptions draw_cluster_options(uint64_t seed) {
   }
   options.has_snapshots = seed % kFirstThreeReplicaSeed >= kFirstSnapshotSeed;
   if (options.has_snapshots) options.disk_size *= 2;
+  options.has_clones = options.has_snapshots && seed % kFirstIsolatedFaultSeed >= kCloneSeedOffset;
+  if (options.has_clones) options.disk_size *= 2;
   if (seed % kFirstSnapshotSeed >= kFirstIsolatedFaultSeed) {
     // Thresholds that follow the noise drain healthy nodes on purpose.
     options.control.slow_drain = make_control_options().slow_drain;
@@ -134,6 +136,7 @@ void check_final_state(SimulatedCluster& cluster, RandomWorkload& workload, Faul
     snapshots->read_back();
     snapshots->delete_snapshots();
     for (const Volume& volume : workload.get_volumes()) cluster.read_back(volume);
+    snapshots->delete_clones();
   }
   if (random.draw_chance(0.3)) cluster.wait_for_quiescence(/*has_workload=*/false);
   cluster.poll_until("the cluster is healthy",

@@ -15,6 +15,8 @@ inline constexpr uint64_t kFirstShutdownSeed = 2'000'000'000;
 inline constexpr uint64_t kFirstPrefilledPoolSeed = 3'000'000'000;
 // The four ranges repeat from here on, with snapshots.
 inline constexpr uint64_t kFirstSnapshotSeed = 4'000'000'000;
+// From this offset on, the seeds of each range with snapshots also have clones.
+inline constexpr uint64_t kCloneSeedOffset = 500'000'000;
 // Those eight ranges repeat from here on, with three pool replicas.
 inline constexpr uint64_t kFirstThreeReplicaSeed = 8'000'000'000;
 

@@ -9,6 +9,7 @@ namespace {
 
 // After this many bytes, requests are at most a few blocks long. That bounds the time per seed.
 constexpr uint64_t kLargeRequestBudget = 24 * uint64_t{kExtentSize};
+constexpr size_t kMaxUsedVolumeCount = 3;
 
 bool is_modification(RequestType type) {
   return type == RequestType::kWrite || type == RequestType::kTrim;
@@ -31,7 +32,8 @@ RandomWorkload::RandomWorkload(SimulatedCluster& cluster)
 // Small enough that the written blocks never fill the pool.
 uint64_t RandomWorkload::draw_cold_radius() {
   const ClusterOptions& options = cluster_.get_environment().options;
-  const uint64_t disk_size = options.disk_size / (options.has_snapshots ? 4 : 1);
+  const uint64_t disk_size =
+      options.disk_size / (options.has_snapshots ? 4 : 1) / (options.has_clones ? 2 : 1);
   if (disk_size <= kMinPoolShardCapacity) return random_.draw_logarithmic(8U, 24U);
   return random_.draw_logarithmic(8U, disk_size < 2 * kMinPoolShardCapacity ? 80U : 127U);
 }
@@ -195,6 +197,34 @@ void RandomWorkload::replace_volume() {
                                   cluster_.get_environment().report_failure("deletion failed: {}",
                                                                             reply.error().message);
                                 });
+}
+
+// The command may be refused, because its snapshot is deleted or has too many ancestors.
+void RandomWorkload::add_clone(AdminRequest command) {
+  if (are_clones_paused_ || is_changing_policy_ || std::exchange(is_replacing_volume_, true))
+    return;
+  const auto finish_deletion = [this](const Result<AdminReply>& reply) {
+    if (!reply) {
+      cluster_.get_environment().report_failure("deletion failed: {}", reply.error().message);
+    }
+    is_replacing_volume_ = false;
+  };
+  cluster_.submit_admin_request(std::move(command), [=, this](const Result<AdminReply>& reply) {
+    if (reply) volumes_.push_back(*cluster_.get_map()->find_volume(reply->first_id));
+    if (!reply || (volumes_.size() <= kMaxUsedVolumeCount && random_.draw_chance(0.6))) {
+      is_replacing_volume_ = false;
+      return;
+    }
+    const auto volume =
+        volumes_.begin() + static_cast<ptrdiff_t>(random_.draw_below(volumes_.size() - 1));
+    cluster_.get_checker().begin_volume_deletion(volume->id);
+    cluster_.submit_admin_request({.operation = AdminOperation::kDeleteVolumes,
+                                   .names = {volume->name},
+                                   .includes_snapshots = true,
+                                   .purges = true},
+                                  finish_deletion);
+    volumes_.erase(volume);
+  });
 }
 
 void RandomWorkload::create_replacement(size_t volume_index) {

@@ -32,6 +32,10 @@ class RandomWorkload {
   [[nodiscard]] bool is_paused() const { return is_paused_; }
   // In the background, deletes a volume that is in use and creates another with its name.
   void replace_volume();
+  // In the background, sends `command`, which clones a snapshot, and starts to use the clone. It
+  // may purge any volume instead, such as the parent.
+  void add_clone(AdminRequest command);
+  void set_clones_paused(bool is_paused) { are_clones_paused_ = is_paused; }
   [[nodiscard]] bool is_replacing_volume() const { return is_replacing_volume_; }
   [[nodiscard]] bool is_changing_policy() const { return is_changing_policy_; }
   [[nodiscard]] const std::vector<Volume>& get_volumes() const { return volumes_; }
@@ -53,6 +57,7 @@ class RandomWorkload {
   std::vector<Volume> volumes_;
   std::map<VolumeId, Range> hot_ranges_;
   bool is_paused_ = false;
+  bool are_clones_paused_ = false;
   bool is_replacing_volume_ = false;
   bool is_changing_policy_ = false;
   VolumeId idle_volume_id_ = 0;  // Gets only reads and flushes, so that its dirty mark is cleared.

@@ -25,6 +25,7 @@ struct SnapshotHandle {
   history::WriteId history_id = 0;
 
   [[nodiscard]] AdminRequest make_command(AdminOperation operation) const;
+  [[nodiscard]] AdminRequest make_clone_command(const std::string& clone_name) const;
   [[nodiscard]] RequestPointer make_request(RequestType type, uint64_t offset,
                                             uint64_t length) const;
 };
@@ -108,6 +109,14 @@ class SimulatedCluster {
   // Makes the snapshot durable, and waits for those reads.
   void read_back(const SnapshotHandle& snapshot);
   void wait_for_snapshot_space();
+
+  // Makes the snapshot durable first.
+  Volume create_clone(const SnapshotHandle& snapshot);
+  // Also deletes its snapshots.
+  void purge_volume(const Volume& volume);
+  // Of all replicas, as in StoredBlockCounts.
+  [[nodiscard]] std::map<VolumeId, uint64_t> count_stored_blocks() const;
+  void wait_for_purged_space();
 
  private:
   // Returns the first block and the block count of requests that cover every written block.

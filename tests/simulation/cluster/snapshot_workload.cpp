@@ -11,6 +11,7 @@ SnapshotWorkload::SnapshotWorkload(SimulatedCluster& cluster, RandomWorkload& wo
     : cluster_(cluster), workload_(workload), random_(cluster.get_world().get_random()) {
   schedule_command();
   schedule_read();
+  if (cluster.get_environment().options.has_clones) schedule_clone();
 }
 
 std::vector<SnapshotHandle> SnapshotWorkload::list_snapshots() const {
@@ -110,9 +111,24 @@ void SnapshotWorkload::schedule_read() {
   });
 }
 
+void SnapshotWorkload::schedule_clone() {
+  cluster_.get_world().schedule(random_.draw_duration(50ms, 600ms), [this] {
+    if (is_stopped_) return;
+    schedule_clone();
+    std::vector<SnapshotHandle> snapshots = snapshots_;
+    std::erase_if(snapshots, [map = cluster_.get_map()](const SnapshotHandle& snapshot) {
+      return !is_snapshot_durable(*map, snapshot.volume.id, snapshot.cut_version);
+    });
+    if (snapshots.empty() || workload_.is_paused()) return;
+    const std::string name = fmt::format("clone-{}", ++clone_count_);
+    workload_.add_clone(random_.draw_element(snapshots).make_clone_command(name));
+  });
+}
+
 void SnapshotWorkload::stop() {
   is_stopped_ = true;
-  cluster_.poll_until("the snapshot command completes", [&] { return !is_command_pending_; });
+  cluster_.poll_until("the snapshot command completes",
+                      [&] { return !is_command_pending_ && !workload_.is_replacing_volume(); });
 }
 
 void SnapshotWorkload::read_back() {
@@ -124,7 +140,16 @@ void SnapshotWorkload::delete_snapshots() {
   if (!cluster_.get_map()->snapshots->empty()) {
     throw SimulationFailure("a snapshot exists although its creation has failed");
   }
+  if (cluster_.get_map()->parents->empty()) cluster_.wait_for_snapshot_space();
+}
+
+void SnapshotWorkload::delete_clones() {
+  if (!cluster_.get_environment().options.has_clones) return;
+  for (const Volume& volume : workload_.get_volumes()) {
+    if (!volume.ancestors.empty()) cluster_.purge_volume(volume);
+  }
   cluster_.wait_for_snapshot_space();
+  cluster_.wait_for_purged_space();
 }
 
 }  // namespace symblock::simulation

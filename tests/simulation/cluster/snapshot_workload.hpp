@@ -1,4 +1,4 @@
-// Creates, reads and deletes group snapshots of a RandomWorkload's volumes, one command at a time.
+// Creates, reads, clones and deletes group snapshots of a RandomWorkload's volumes.
 #pragma once
 
 #include <string>
@@ -20,8 +20,10 @@ class SnapshotWorkload {
   void stop();
   // Makes every snapshot durable, and reads all that was ever written to its volumes.
   void read_back();
-  // Deletes every snapshot, and waits until the pool has freed their space.
+  // Deletes every snapshot. Without clones, waits until the pool has freed their space.
   void delete_snapshots();
+  // Then purges every clone, and waits until the pool has freed the space of all ancestors.
+  void delete_clones();
 
  private:
   // Returns the snapshots whose creation has succeeded, and that the map still has.
@@ -32,12 +34,14 @@ class SnapshotWorkload {
   // Continues for up to `count` writes, until the creation of the snapshot `name_number` has ended.
   void submit_dependent_write(uint64_t name_number, int count);
   void schedule_read();
+  void schedule_clone();
 
   SimulatedCluster& cluster_;
   RandomWorkload& workload_;
   Random& random_;
   std::vector<SnapshotHandle> snapshots_;
   uint64_t name_count_ = 0;
+  uint64_t clone_count_ = 0;
   bool is_command_pending_ = false;
   bool is_stopped_ = false;
 

@@ -43,6 +43,14 @@ TEST(Random, SnapshotsKeepThePromises) {
   check_seeds(kFirstSnapshotSeed + kFirstPrefilledPoolSeed, 2);
 }
 
+TEST(Random, ClonesKeepThePromises) {
+  constexpr uint64_t kFirstSeed = kFirstSnapshotSeed + kCloneSeedOffset;
+  check_seeds(kFirstSeed, 10);
+  check_seeds(kFirstSeed + kFirstIsolatedFaultSeed, 3);
+  check_seeds(kFirstSeed + kFirstShutdownSeed, 3);
+  check_seeds(kFirstSeed + kFirstPrefilledPoolSeed, 1);
+}
+
 TEST(Random, ThreePoolReplicasKeepThePromises) {
   check_seeds(kFirstThreeReplicaSeed, 10);
   check_seeds(kFirstThreeReplicaSeed + kFirstIsolatedFaultSeed, 2);

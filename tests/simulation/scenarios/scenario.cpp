@@ -103,6 +103,10 @@ void Scenario::use_new_volume(WritePolicy policy) {
                            uint64_t{1024} * kExtentSize, policy);
   } while (&get_home(kNextBlock) == &get_home() ||
            (has_spare && &get_home(kNextBlock) == &get_mirror()));
+  prepare_volume();
+}
+
+void Scenario::prepare_volume() {
   if (needs_mark(volume)) {
     SimulatedNode& home = get_home();
     wait_until("the home has the volume",

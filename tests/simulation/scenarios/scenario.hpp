@@ -59,6 +59,8 @@ class Scenario : public SimulatedCluster {
   // is large enough, the home of kNextBlock has no copy of kBlock. Its dirty mark is set, if the
   // policy allows it.
   void use_new_volume(WritePolicy policy);
+  // Sets the dirty mark of `volume`, if its policy allows it, and opens it on every host.
+  void prepare_volume();
   RequestPointer submit(size_t host_index, RequestType type, uint64_t block = kBlock,
                         uint64_t block_count = 1);
   RequestPointer submit_fua_write(size_t host_index, uint64_t block = kBlock,

@@ -30,7 +30,7 @@ TEST(PoolIndex, SweptDigestKeepsTheTombstoneThatRejectsAPendingRelocation) {
   Replica& replica = index.get_replica(0);
   replica.state.complete_floor = 7;
 
-  const uint64_t digest = PoolIndex::compute_swept_digest(replica);
+  const uint64_t digest = index.compute_swept_digest(replica);
   EXPECT_NE(digest, replica.directory->digest);
   apply_operation(OperationType::kPut, 0, 5);
   EXPECT_FALSE(replica.get_entry({1, 0}).has_data());

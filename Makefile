@@ -10,7 +10,7 @@ JOBS ?= $(call count_jobs,1,2)
 # Each system test runs a whole cluster.
 SYSTEM_TEST_JOBS ?= $(call count_jobs,4,6)
 
-FUZZ_TARGETS ?= cache datagram map native nbd nvme pool
+FUZZ_TARGETS ?= cache datagram map native nbd nvme pool vhost
 FUZZ_SECONDS ?= 600
 
 CONFIGURE := cmake -G Ninja --log-level=WARNING -DCMAKE_CXX_COMPILER_LAUNCHER=ccache

@@ -83,6 +83,7 @@
 - [Ordering the writes of a dropped NBD connection](nbd-write-order.md)
 - [Each NBD connection is a writer](nbd-writers.md)
 - [The NVMe/TCP target](nvme-target.md)
+- [vhost-user-blk in the agent](vhost-user.md)
 - [A half-open connection blocked the reconnection by an old name](old-name-of-half-open-connection.md)
 - [Two NBD histories that no server can decide](undecidable-nbd-histories.md)
 

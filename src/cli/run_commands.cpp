@@ -18,6 +18,7 @@ struct HostAgentArguments {
   std::filesystem::path client_path;
   NbdConfig nbd;
   std::optional<std::string> metrics_endpoint;
+  std::filesystem::path vhost_user_directory;  // Also with a cluster file.
 };
 
 // Returns --cluster-file, which needs NAME.
@@ -78,7 +79,8 @@ void run_agent_of_client_file(const HostAgentArguments& arguments) {
     }
   }
   const ClientConfig config = require_success(load_client_config(arguments.client_path));
-  require_success(run_host_agent(config, arguments.nbd, metrics_endpoint));
+  require_success(
+      run_host_agent(config, arguments.nbd, metrics_endpoint, arguments.vhost_user_directory));
 }
 
 void add_agent_command(CLI::App& noun) {
@@ -92,18 +94,24 @@ void add_agent_command(CLI::App& noun) {
           ->type_name("PATH")
           ->needs(config);
   config->needs(socket);
-  accept_count(command.add_option("--threads", host->nbd.thread_count, "NBD threads (default: 1)"),
+  accept_count(command.add_option("--threads", host->nbd.thread_count, "I/O threads (default: 1)"),
                kMaxThreadCount)
       ->needs(config);
   command.add_option("--metrics-listen", host->metrics_endpoint, "The endpoint for Prometheus")
       ->type_name("ADDRESS:PORT")
       ->needs(config);
+  command
+      .add_option("--vhost-user-dir", host->vhost_user_directory,
+                  "Also serve each volume as vhost-user-blk, at DIR/VOLUME.sock")
+      ->type_name("DIR");
   add_node_options(command, *node)->excludes(config);
   command.callback([node, host] {
     if (node->cluster_path.empty()) {
       run_agent_of_client_file(*host);
     } else {
-      run_role_of_cluster_file(*node, run_agent);
+      run_role_of_cluster_file(*node, [&](const ClusterConfig& cluster, std::string_view name) {
+        return run_agent(cluster, name, host->vhost_user_directory);
+      });
     }
   });
 }

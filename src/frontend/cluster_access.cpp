@@ -24,7 +24,7 @@ ClusterAccess::ClusterAccess(Reactor& reactor, MapStore& store, const FrontEndOp
       startup_(startup),
       metrics_(metrics),
       is_startup_owner_(!startup.is_claimed.exchange(true)),
-      handle_session_close_(std::move(handle_session_close)),
+      session_close_handlers_{std::move(handle_session_close)},
       admin_client_(reactor, store, get_identity(),
                     {.endpoints = options.control_endpoints,
                      .report_failure = [](std::string_view cause) { spdlog::warn("{}", cause); }}),
@@ -54,7 +54,7 @@ void ClusterAccess::maintain_session() {
                  options_.owner_name);
     has_session_ = false;
     session_.reset();
-    handle_session_close_();
+    for (const auto& handle_close : session_close_handlers_) handle_close();
   }
   if (is_request_pending_ || reactor_.get_time() < retry_time_) return;
 

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <vector>
 
 #include "admin/admin_client.hpp"
 #include "admin/open_volume_reporter.hpp"
@@ -31,6 +32,12 @@ class ClusterAccess {
   // Opens a session if there is none, and repeats failed requests. Call it at the start, and then
   // once per FrontEndOptions::check_interval.
   void handle_tick();
+  // For another protocol that shares the session. `handler` runs like handle_session_close.
+  void add_session_close_handler(std::function<void()> handler) {
+    session_close_handlers_.push_back(std::move(handler));
+  }
+  [[nodiscard]] MapStore& get_store() const { return store_; }
+  [[nodiscard]] const FrontEndOptions& get_options() const { return options_; }
   // Returns null while there is no session.
   [[nodiscard]] FrontEndSession* get_session() const { return session_.get(); }
   [[nodiscard]] const std::string& get_host_name() const { return host_name_; }
@@ -64,7 +71,7 @@ class ClusterAccess {
   Startup& startup_;
   RequestMetrics& metrics_;
   const bool is_startup_owner_;
-  const std::function<void()> handle_session_close_;
+  std::vector<std::function<void()>> session_close_handlers_;
   AdminClient admin_client_;
   OpenVolumeReporter open_volume_reporter_{reactor_, admin_client_, host_name_};
   bool is_request_pending_ = false;

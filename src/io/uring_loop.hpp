@@ -73,6 +73,9 @@ class UringLoop final : public UringReactor, private CompletionTarget {
                                                                size_t buffer_size,
                                                                DatagramHandler& handler) override;
 
+  // uring_watch.cpp
+  [[nodiscard]] std::unique_ptr<Registration> watch_descriptor(int descriptor, Task task) override;
+
   // uring_file.cpp
   Result<std::unique_ptr<File>> open_file(const std::filesystem::path& path,
                                           uint64_t size) override;

@@ -64,6 +64,11 @@ class UringReactor : public Reactor {
   virtual Result<std::unique_ptr<Registration>> listen_by_address(
       const Endpoint& endpoint, std::vector<AcceptTarget> targets) = 0;
 
+  // Runs `task` if `descriptor` is readable or closed, and after each later arrival, whether or not
+  // anything was read. It may also run without a cause. Destroy the result before `descriptor`.
+  [[nodiscard]] virtual std::unique_ptr<Registration> watch_descriptor(int descriptor,
+                                                                       Task task) = 0;
+
   // Opens `path` for direct I/O. A missing file is created with mode 0600, and an empty one is
   // extended to `size`, sparsely and durably. Any other file keeps its size. The file is
   // locked until its last operation has ended, even if the process dies; fails with EWOULDBLOCK if

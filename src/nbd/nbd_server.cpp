@@ -98,6 +98,8 @@ class ThreadWorker final : public NbdServer::Worker {
 
   [[nodiscard]] bool is_ready() const override { return own_group_.cluster.has_session(); }
   [[nodiscard]] const RequestMetrics& get_metrics() const override { return metrics_; }
+  ClusterAccess& get_own_access() override { return own_group_.cluster; }
+  RequestMetrics& get_shared_metrics() override { return metrics_; }
 
  private:
   void resume_connections() {

@@ -11,6 +11,8 @@
 
 namespace symblock {
 
+class ClusterAccess;
+
 class NbdServer {
  public:
   // One reactor's share of the server, with its own session. Destroy it on the reactor's thread,
@@ -26,6 +28,9 @@ class NbdServer {
     [[nodiscard]] virtual bool is_ready() const = 0;
     // Thread-safe.
     [[nodiscard]] virtual const RequestMetrics& get_metrics() const = 0;
+    // Another protocol of the same thread and credential shares these two.
+    virtual ClusterAccess& get_own_access() = 0;
+    virtual RequestMetrics& get_shared_metrics() = 0;
   };
 
   // `store` may be empty, and outlives the server.

@@ -4,6 +4,7 @@
 
 #include "io/endpoint_text.hpp"
 #include "node/loopback_user.hpp"
+#include "node/vhost_service.hpp"
 
 namespace symblock {
 
@@ -53,6 +54,31 @@ NbdService::NbdService(ThreadGroup threads, MapStore& store, FrontEndOptions opt
       threads_(std::move(threads)),
       workers_(threads_),
       listeners_(threads_) {}
+
+NbdService::~NbdService() {
+  if (vhost_ == nullptr) return;
+  vhost_->remove_sockets();
+  (void)run_on_threads(threads_, [this](UringReactor& /*reactor*/, uint32_t index) {
+    listeners_[index].reset();
+    return Result<void>();
+  });
+  (void)run_on_threads(threads_, [this](UringReactor& /*reactor*/, uint32_t index) {
+    workers_[index].reset();
+    vhost_->remove_worker(index);
+    return Result<void>();
+  });
+}
+
+Result<void> NbdService::serve_vhost_user(FileDescriptor directory) {
+  vhost_ = std::make_unique<VhostService>(threads_, std::move(directory));
+  (void)run_on_threads(threads_, [this](UringReactor& /*reactor*/, uint32_t index) {
+    vhost_->add_worker(index, workers_[index]->get_own_access(),
+                       workers_[index]->get_shared_metrics());
+    return Result<void>();
+  });
+  const ClusterAccess& cluster = workers_[0]->get_own_access();
+  return vhost_->create_sockets(cluster.get_store(), cluster.get_host_name());
+}
 
 std::vector<const RequestMetrics*> NbdService::list_metrics() {
   std::vector<const RequestMetrics*> metrics(threads_.size());

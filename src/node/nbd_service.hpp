@@ -3,11 +3,14 @@
 #include <memory>
 #include <string>
 
+#include "base/file_descriptor.hpp"
 #include "config/cluster_config.hpp"
 #include "nbd/nbd_server.hpp"
 #include "node/thread_group.hpp"
 
 namespace symblock {
+
+class VhostService;
 
 // An NBD server with its threads and its listener.
 class NbdService {
@@ -21,6 +24,11 @@ class NbdService {
   // Starts the agent of the host, or the administrator, whose client file `config` is.
   static Result<std::unique_ptr<NbdService>> start(const ClientConfig& config, const NbdConfig& nbd,
                                                    MapStore& store);
+  ~NbdService();
+
+  // Also serves vhost-user-blk, with the same threads and sessions. `directory` is from
+  // vhost::SocketDirectory::lock_directory.
+  Result<void> serve_vhost_user(FileDescriptor directory);
   // Returns one entry per thread.
   [[nodiscard]] std::vector<const RequestMetrics*> list_metrics();
 
@@ -35,6 +43,7 @@ class NbdService {
   ThreadGroup threads_;
   PerThread<NbdServer::Worker> workers_;
   PerThread<Registration> listeners_;  // Only the first thread has one.
+  std::unique_ptr<VhostService> vhost_;
 };
 
 }  // namespace symblock

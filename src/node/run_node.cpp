@@ -33,6 +33,7 @@
 #include "node/storage_id.hpp"
 #include "node/storage_lock.hpp"
 #include "pool/pool_shard.hpp"
+#include "vhost/socket_directory.hpp"
 
 namespace symblock {
 namespace {
@@ -290,15 +291,26 @@ Result<void> serve_pool(const ClusterConfig& config, const PoolConfig& pool,
 
 Result<void> serve_agent(
     uint64_t cluster_id, const AgentConfig& agent,
+    const std::filesystem::path& vhost_user_directory,
     const std::function<Result<std::unique_ptr<NbdService>>(MapStore&)>& start_nbd) {
   if (auto initialized = initialize_process(agent.name, agent.nbd.endpoint.port); !initialized) {
     return initialized;
   }
   register_as_io_flusher();
   avoid_claimed_cpus(agent.nbd.thread_count);
+  // Before the start, which closes the sessions of any other agent with this name.
+  Result<FileDescriptor> directory;
+  if (!vhost_user_directory.empty()) {
+    directory = vhost::SocketDirectory::lock_directory(vhost_user_directory);
+    if (!directory) return tl::unexpected(directory.error());
+  }
   MapStore store;
   const auto nbd = start_nbd(store);
   if (!nbd) return tl::unexpected(nbd.error());
+  if (directory->is_open()) {
+    if (auto served = (*nbd)->serve_vhost_user(std::move(*directory)); !served) return served;
+    spdlog::info("serving vhost-user-blk in {}", vhost_user_directory.string());
+  }
   const auto metrics_server = start_metrics_server(
       agent.metrics_endpoint, {cluster_id, agent.name, &store, (*nbd)->list_metrics()});
   if (!metrics_server) return tl::unexpected(metrics_server.error());
@@ -339,17 +351,20 @@ Result<void> run_pool(const ClusterConfig& config, std::string_view name,
   });
 }
 
-Result<void> run_agent(const ClusterConfig& config, std::string_view name) {
+Result<void> run_agent(const ClusterConfig& config, std::string_view name,
+                       const std::filesystem::path& vhost_user_directory) {
   return get_config(config.agents, "agent", name).and_then([&](const auto* agent) {
-    return serve_agent(config.cluster_id, *agent, [&](MapStore& store) {
+    return serve_agent(config.cluster_id, *agent, vhost_user_directory, [&](MapStore& store) {
       return NbdService::start(config, agent->nbd, agent->name, /*incarnation=*/0, store);
     });
   });
 }
 
 Result<void> run_host_agent(const ClientConfig& config, const NbdConfig& nbd,
-                            const std::optional<Endpoint>& metrics_endpoint) {
+                            const std::optional<Endpoint>& metrics_endpoint,
+                            const std::filesystem::path& vhost_user_directory) {
   return serve_agent(config.cluster_id, {config.host_name, nbd, metrics_endpoint},
+                     vhost_user_directory,
                      [&](MapStore& store) { return NbdService::start(config, nbd, store); });
 }
 

@@ -25,6 +25,7 @@ add_symblock_fuzzer(map SOURCES map_fuzzer.cpp LIBRARIES symblock_format_samples
 add_symblock_fuzzer(nbd SOURCES nbd_fuzzer.cpp LIBRARIES symblock_nbd symblock_fake_cluster)
 add_symblock_fuzzer(nvme SOURCES nvme_fuzzer.cpp LIBRARIES symblock_nvme symblock_fake_cluster)
 add_symblock_fuzzer(pool SOURCES pool_fuzzer.cpp LIBRARIES symblock_format_samples)
+add_symblock_fuzzer(vhost SOURCES vhost_fuzzer.cpp LIBRARIES symblock_vhost symblock_fake_cluster)
 add_symblock_fuzzer(
   native
   SOURCES native_component.cpp native_fuzzer.cpp native_maps.cpp native_peer.cpp native_seeds.cpp

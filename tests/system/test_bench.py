@@ -82,6 +82,23 @@ def test_nvme_history_passes_the_checker_through_a_crash(start_cluster, scratch_
     assert cluster.run_query("host", "list") == []
 
 
+@pytest.mark.parametrize("workload", ["mixed", "vireo-durable"])
+def test_vhost_user_history_has_no_error_through_crashes(cluster, scratch_directory, workload):
+    def crash_nodes(_window):
+        cluster.kill_nodes("agent", "controller-2")
+        cluster.start_node("agent")
+
+    history_path = scratch_directory / "history"
+    report = run_observed_bench(
+        cluster, ["--workload", workload, *SHORT_RUN[:-2], "--duration", 3, "--read-back",
+                  "--history", history_path,
+                  "--vhost-user-dir", cluster.get_node("agent").vhost_user_directory], crash_nodes)
+    assert (report["io_errors"], report["wrong_answers"]) == (0, 0)
+    check = cluster.run_query("bench", "--check-history", history_path)
+    assert check["violations"] == []
+    assert check["operations"] > report["count"] > 0
+
+
 @pytest.mark.parametrize("role", [None, "agent"])
 def test_durable_workload_sends_flushes(cluster, role):
     servers = [f"--nbd={node.nbd_uri}" for node in cluster.get_nodes() if node.role == role]

@@ -1,12 +1,20 @@
-"""A Linux guest under software emulation, with a virtio disk on a clone."""
+"""A Linux guest under software emulation, with a virtio disk over NBD or vhost-user."""
 
 import contextlib
+import json
+import socket
 import subprocess
+import tempfile
 import urllib.parse
+from pathlib import Path
 
 from harness import wait_until
+from host_agent import run_agent
 from linux_guest import check_file_system, create_file_system, make_qemu_command
-from volume_data import BLOCK_SIZE, TOOL_TIMEOUT_SECONDS, assert_contents, run_tool
+from vhost_front_end import wait_for_socket
+from volume_data import BLOCK_SIZE, MIB, TOOL_TIMEOUT_SECONDS, assert_contents, run_tool
+
+MODULE_NAMES = ["virtio_pci", "virtio_blk"]
 
 
 class Guest:
@@ -34,21 +42,72 @@ class Guest:
 
 
 @contextlib.contextmanager
-def start_guest(directory, uri):
-    address = urllib.parse.urlsplit(uri)
-    command = [*make_qemu_command(directory, "init", ["virtio_pci", "virtio_blk"]),
-               "-serial", "stdio",
-               "-device", "virtio-blk-pci,drive=disk,werror=report",
-               "-blockdev", "driver=nbd,node-name=disk,discard=unmap,reconnect-delay=600,"
-               f"export={address.path[1:]},server.type=inet,server.host={address.hostname},"
-               f"server.port={address.port}"]
-    console_path = directory / "console.log"
+def run_qemu(command, console_path, **process_options):
     with console_path.open("wb") as console, subprocess.Popen(
-            command, stdin=subprocess.PIPE, stdout=console, stderr=subprocess.STDOUT) as process:
+            [*command, "-serial", "stdio"], stdin=subprocess.PIPE, stdout=console,
+            stderr=subprocess.STDOUT, **process_options) as process:
         try:
             yield Guest(process, console_path)
         finally:
             process.kill()
+
+
+def start_guest(directory, uri):
+    address = urllib.parse.urlsplit(uri)
+    command = [*make_qemu_command(directory, "init", MODULE_NAMES),
+               "-device", "virtio-blk-pci,drive=disk,werror=report",
+               "-blockdev", "driver=nbd,node-name=disk,discard=unmap,reconnect-delay=600,"
+               f"export={address.path[1:]},server.type=inet,server.host={address.hostname},"
+               f"server.port={address.port}"]
+    return run_qemu(command, directory / "console.log")
+
+
+def move_kernel_to_volume(command, uri, image_path):
+    """Makes a volume of 32 MiB bootable. Returns `command` without its kernel."""
+    kernel_path, initramfs_path, parameters = command[command.index("-kernel") + 1::2]
+    config_path = image_path.with_name("syslinux.cfg")
+    config_path.write_text(f"default /linux initrd=/initrd {parameters}\n")
+    run_tool("mformat", "-C", "-i", image_path, "-t", 32, "-h", 64, "-s", 32, "::")
+    for path, name in [(kernel_path, "linux"), (initramfs_path, "initrd"), (config_path, "")]:
+        run_tool("mcopy", "-i", image_path, path, f"::/{name}")
+    run_tool("syslinux", "--install", image_path)
+    run_tool("nbdcopy", image_path, uri)
+    return command[:command.index("-kernel")]
+
+
+def has_inflight_request(qemu_process):
+    """Reads the entries of QEMU's in-flight tables, which follow a header of 32 bytes."""
+    return any(any(path.read_bytes()[32:])
+               for path in Path(f"/proc/{qemu_process.pid}/fd").iterdir()
+               if "symblock-inflight" in str(path.resolve()))
+
+
+@contextlib.contextmanager
+def start_vhost_guest(command, socket_directory, console_path):
+    """Yields the guest, and a function that executes a QMP command."""
+    for name in ("guest", "boot"):
+        wait_for_socket(socket_directory, name)
+    monitor, qemu_end = socket.socketpair()
+    command = [*command, "-smp", "2", "-machine", "memory-backend=memory",
+               "-object", "memory-backend-memfd,id=memory,size=256M,share=on",
+               "-chardev", "socket,id=disk,path=guest.sock,reconnect=1",
+               "-device", "vhost-user-blk-pci,chardev=disk,num-queues=2",
+               "-chardev", "socket,id=boot,path=boot.sock,reconnect=1",
+               "-device", "vhost-user-blk-pci,chardev=boot,bootindex=0",
+               "-chardev", f"socket,id=monitor,fd={qemu_end.fileno()}",
+               "-mon", "chardev=monitor,mode=control"]
+    monitor.settimeout(TOOL_TIMEOUT_SECONDS)
+    replies = (reply for reply in map(json.loads, monitor.makefile())
+               if "return" in reply or "error" in reply)
+
+    def execute(name, **arguments):
+        monitor.sendall(json.dumps({"execute": name, "arguments": arguments}).encode())
+        return next(replies)["return"]
+
+    with monitor, qemu_end, run_qemu(command, console_path, cwd=socket_directory,
+                                     pass_fds=[qemu_end.fileno()]) as guest:
+        execute("qmp_capabilities")
+        yield guest, execute
 
 
 def test_guest_verifies_its_disk_through_node_failures(start_cluster, scratch_directory):
@@ -78,3 +137,54 @@ def test_guest_verifies_its_disk_through_node_failures(start_cluster, scratch_di
         guest.wait_for_rounds()
         check_file_system(uri, image_path, guest.finish())
     assert_contents(cluster, "sibling", image)
+
+
+def test_guest_boots_from_vhost_user_and_keeps_its_data(cluster, scratch_directory):
+    cluster.create_volume("guest", "64M")
+    cluster.create_volume("boot", "32M")
+    uri = cluster.get_volume_uri("guest")
+    image_path = scratch_directory / "disk.raw"
+    create_file_system(uri, image_path)
+    command = move_kernel_to_volume(make_qemu_command(scratch_directory, "init", MODULE_NAMES),
+                                    cluster.get_volume_uri("boot"), scratch_directory / "boot.raw")
+
+    def wait_for_size(guest, size):
+        wait_until(lambda: f"on {size} bytes" in guest.read_console(), f"a disk of {size} bytes")
+
+    with contextlib.ExitStack() as stack:
+        source, execute = stack.enter_context(start_vhost_guest(
+            command, cluster.get_node("agent").vhost_user_directory,
+            scratch_directory / "source.log"))
+        source.wait_for_rounds()
+        journal_offset = int(run_tool("debugfs", "-R", "bmap <8> 1", image_path)) * BLOCK_SIZE
+        cluster.destroy_nodes(cluster.locate_offset("guest", journal_offset)["home"])
+        source.wait_for_rounds()
+        cluster.run_command("volume", "resize", "guest", "--size", "65M")
+        wait_for_size(source, 65 * MIB)
+
+        # Without the pool, the guest's next flush is unfinished when the agent dies.
+        with contextlib.ExitStack() as pauses:
+            for name in cluster.get_node_names("pool"):
+                pauses.enter_context(cluster.pause_node(name))
+            wait_until(lambda: has_inflight_request(source.process), "a request of the guest")
+            cluster.kill_nodes("agent")
+        cluster.run_command("volume", "resize", "guest", "--size", "66M")
+        cluster.start_node("agent")
+        source.wait_for_rounds()
+        wait_for_size(source, 66 * MIB)
+
+        socket_directory = scratch_directory / "sockets"
+        stack.enter_context(run_agent(cluster.create_host("target", "guest", "boot"),
+                                      "--vhost-user-dir", socket_directory))
+        stream_uri = f"unix:{stack.enter_context(tempfile.TemporaryDirectory())}/migration"
+        target, _ = stack.enter_context(start_vhost_guest(
+            [*command, "-incoming", stream_uri], socket_directory,
+            scratch_directory / "target.log"))
+        execute("migrate", uri=stream_uri)
+        wait_until(lambda: execute("query-migrate")["status"] in ("completed", "failed"),
+                   "the migration")
+        assert execute("query-migrate")["status"] == "completed"
+        target.wait_for_rounds()
+        output = target.finish()
+        assert "bytes trimmed" in output
+        check_file_system(uri, image_path, source.read_console() + output)

@@ -10,5 +10,5 @@ file(CONFIGURE OUTPUT embedded_workloads.inc CONTENT "@embedded_workloads@" @ONL
 
 pkg_check_modules(libnbd REQUIRED IMPORTED_TARGET libnbd)
 add_symblock_library(bench symblock_history symblock_client symblock_config symblock_admin
-                     symblock_io symblock_program PkgConfig::libnbd)
+                     symblock_io symblock_program symblock_vhost PkgConfig::libnbd)
 target_include_directories(symblock_bench PRIVATE ${CMAKE_CURRENT_BINARY_DIR})

@@ -139,6 +139,11 @@ void add_bench_options(CLI::App& command, BenchOptions& options) {
       ->type_name("ADDRESS")
       ->excludes("--log-volume", "--nbd");
   command
+      .add_option("--vhost-user-dir", options.vhost_user_directory,
+                  "Use this agent's vhost-user-blk sockets instead of the library")
+      ->type_name("DIR")
+      ->excludes("--log-volume", "--nbd", "--nvme");
+  command
       .add_option("--timeout", options.timeout_seconds,
                   "Longest wait for a response outside the traffic (default: 60)")
       ->type_name("SECONDS")

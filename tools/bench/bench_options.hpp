@@ -32,6 +32,7 @@ struct BenchOptions {
   uint32_t queue_depth = 4096;
   std::vector<std::string> nbd_uris;
   std::string nvme_address;
+  std::string vhost_user_directory;
   std::string history_path;
   std::string keep_path;
   std::string progress_format = "text";
@@ -39,6 +40,11 @@ struct BenchOptions {
   bool removes_volumes = false;
   bool allows_errors = false;
   bool prints_json = false;
+
+  // Whether each thread connects to each volume, and the server owns the sessions.
+  [[nodiscard]] bool connects_per_volume() const {
+    return !nbd_uris.empty() || !vhost_user_directory.empty();
+  }
 };
 
 inline std::chrono::nanoseconds convert_seconds(double seconds) {

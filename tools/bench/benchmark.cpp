@@ -178,18 +178,21 @@ Result<void> Benchmark::check_open_file_limit(size_t volume_count, bool has_bulk
     if (node.role == NodeRole::kController) shard_count += node.shard_count;
   }
   if (!options_.nvme_address.empty()) return {};
-  const bool uses_nbd = !options_.nbd_uris.empty();
-  const uint64_t connection_count = uses_nbd
+  const bool is_per_volume = options_.connects_per_volume();
+  const uint64_t connection_count = is_per_volume
                                         ? uint64_t{thread_count_} * volume_count
                                         : host_count_ * shard_count * (has_bulk_requests ? 2 : 1);
-  const uint64_t other_file_count = 32 + (uint64_t{4} * thread_count_);
+  // A vhost-user connection also has two events and two memory files.
+  const uint64_t other_file_count =
+      32 + (uint64_t{4} * thread_count_) +
+      (options_.vhost_user_directory.empty() ? 0 : 4 * connection_count);
   const uint64_t limit = raise_open_file_limit();
   if (connection_count + other_file_count <= limit) return {};
-  return make_error(EMFILE,
-                    "{} need {} connections, but the open-file limit is {}; raise it, or lower {}",
-                    uses_nbd ? fmt::format("{} threads on {} volumes", thread_count_, volume_count)
-                             : fmt::format("{} hosts on {} shards", host_count_, shard_count),
-                    connection_count, limit, uses_nbd ? "--threads or --volumes" : "--hosts");
+  return make_error(
+      EMFILE, "{} need {} connections, but the open-file limit is {}; raise it, or lower {}",
+      is_per_volume ? fmt::format("{} threads on {} volumes", thread_count_, volume_count)
+                    : fmt::format("{} hosts on {} shards", host_count_, shard_count),
+      connection_count, limit, is_per_volume ? "--threads or --volumes" : "--hosts");
 }
 
 Result<std::vector<VolumeId>> Benchmark::create_volumes(const Workload& workload,
@@ -266,9 +269,8 @@ Result<std::vector<std::unique_ptr<Transport>>> Benchmark::create_nvme_transport
 
 Result<std::vector<std::unique_ptr<Transport>>> Benchmark::create_transports() {
   if (!options_.nvme_address.empty()) return create_nvme_transports();
-  const bool uses_nbd = !options_.nbd_uris.empty();
   std::vector<SessionId> session_ids(host_count_);
-  if (!uses_nbd) {
+  if (!options_.connects_per_volume()) {
     const auto reply = admin_.send_request(
         {.operation = AdminOperation::kOpenSessions, .name = run_name_, .count = host_count_});
     if (!reply) return tl::unexpected(reply.error());
@@ -278,10 +280,16 @@ Result<std::vector<std::unique_ptr<Transport>>> Benchmark::create_transports() {
   for (size_t index = 0; index < thread_count_; ++index) {
     const size_t first_host = index * host_count_ / thread_count_;
     const size_t host_count = ((index + 1) * host_count_ / thread_count_) - first_host;
-    auto transport =
-        uses_nbd ? create_nbd_transport(options_.nbd_uris, volume_names_, index)
+    const auto create_transport = [&] {
+      if (!options_.vhost_user_directory.empty()) {
+        return create_vhost_transport(options_.vhost_user_directory, volume_names_);
+      }
+      return !options_.nbd_uris.empty()
+                 ? create_nbd_transport(options_.nbd_uris, volume_names_, index)
                  : create_library_transport(admin_.get_store(), admin_.get_identity(),
                                             std::span(session_ids).subspan(first_host, host_count));
+    };
+    auto transport = create_transport();
     if (!transport) return tl::unexpected(transport.error());
     transports.push_back(std::move(*transport));
   }
@@ -305,7 +313,7 @@ Result<void> Benchmark::drive_load(Verifier& verifier, const Stages& stages) {
     return stage_result;
   });
   if (has_history) result = combine_results(result, history_writer.close());
-  if (!options_.nbd_uris.empty()) return result;
+  if (options_.connects_per_volume()) return result;
   const AdminRequest cleanup =
       admin_.get_store().get_map()->find_host(run_name_) != nullptr
           ? AdminRequest{.operation = AdminOperation::kDeleteHost, .host_name = run_name_}

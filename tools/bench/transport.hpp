@@ -39,6 +39,11 @@ Result<std::unique_ptr<Transport>> create_nbd_transport(std::vector<std::string>
                                                         std::span<const std::string> volume_names,
                                                         size_t first_server_index);
 
+// Has one vhost-user-blk connection per volume, to its socket in `directory`. One that breaks keeps
+// its requests and connects again.
+Result<std::unique_ptr<Transport>> create_vhost_transport(
+    const std::string& directory, std::span<const std::string> volume_names);
+
 // Acts as `host`, with one path to each controller that serves NVMe, and uses them in turn. A path
 // that breaks fails its requests and connects again.
 Result<std::unique_ptr<Transport>> create_nvme_transport(const ClusterMap& map, const Host& host);

@@ -73,6 +73,7 @@ class Node:
     pid: int = 0
     nbd_uri: str = ""
     nvme_endpoint: str = ""
+    vhost_user_directory: str = ""
     cache_path: str = ""
     data_dir: str = ""
     log_path: str = ""

@@ -156,6 +156,7 @@ LocalCluster::LocalCluster(std::filesystem::path directory)
     set_nbd_endpoint(nodes_.emplace_back(make_local_node(directory_, agent.name, "agent")),
                      agent.nbd.endpoint);
     set_metrics_endpoint(nodes_.back(), agent.metrics_endpoint);
+    nodes_.back().vhost_user_directory = directory_ / "run" / agent.name;
   }
   for (const LocalNode& node : nodes_) {
     check_not_in_other_cluster(directory_, node.data_directory, "data_dir of " + node.name);
@@ -189,6 +190,9 @@ void LocalCluster::spawn_nodes(const LocalNodes& nodes, bool is_etcd_bootstrap) 
     std::vector<std::string> arguments{"run", node->role, "--cluster-file",
                                        get_cluster_file_path(directory_), node->name};
     if (node->is_etcd() && is_etcd_bootstrap) arguments.emplace_back("--bootstrap");
+    if (node->is_agent()) {
+      arguments.insert(arguments.end(), {"--vhost-user-dir", node->vhost_user_directory});
+    }
     node->process.spawn(std::move(arguments));
   }
   write_node_list();
@@ -201,6 +205,7 @@ void LocalCluster::write_node_list() const {
     Json entry = {{"name", node.name}, {"role", node.role}, {"pid", pid ? Json(*pid) : Json()}};
     if (!node.nbd_uri.empty()) entry["nbd_uri"] = node.nbd_uri;
     if (!node.nvme_endpoint.empty()) entry["nvme_endpoint"] = node.nvme_endpoint;
+    if (node.is_agent()) entry["vhost_user_directory"] = node.vhost_user_directory;
     if (!node.metrics_uri.empty()) entry["metrics_uri"] = node.metrics_uri;
     if (!node.cache_path.empty()) {
       entry["cache_path"] = node.cache_path;

@@ -31,6 +31,7 @@ struct LocalNode {
   uint64_t cache_size = 0;
   std::string nbd_uri;
   std::string nvme_endpoint;
+  std::filesystem::path vhost_user_directory;
   std::string metrics_uri;
 
   [[nodiscard]] bool is_etcd() const { return role == "etcd"; }

@@ -1,0 +1,1 @@
+add_symblock_library(vhost symblock_frontend symblock_io)

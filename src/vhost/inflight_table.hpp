@@ -1,0 +1,50 @@
+// The requests that the server has taken from the queues and not returned. The front end keeps this
+// memory file, and passes it to the next connection, which repeats them. The layout is private to
+// the server, but must stay compatible: a running guest outlasts an upgrade of the agent.
+#pragma once
+
+#include <array>
+#include <memory>
+
+#include "base/types.hpp"
+#include "vhost/shared_mapping.hpp"
+
+namespace symblock::vhost {
+
+// The volume that a device stands for.
+struct DiskIdentity {
+  uint64_t cluster_id = 0;
+  uint64_t volume_id = 0;
+
+  bool operator==(const DiskIdentity&) const = default;
+};
+
+// One per head descriptor. Each change is a single store, so a crash leaves a consistent state.
+using InflightEntry = uint32_t;
+using InflightEntries = std::array<InflightEntry, kMaxQueueSize>;
+
+inline constexpr InflightEntry kEntryFree = 0;
+inline constexpr InflightEntry kEntryTaken = 1 << 16;
+// The low 16 bits are the request's index in the used ring. It is finished once the ring's own
+// index has passed that.
+inline constexpr InflightEntry kEntryUsed = 2 << 16;
+
+class InflightTable {
+ public:
+  static uint64_t compute_file_size(uint16_t queue_count);
+  static Result<FileDescriptor> create_file(const DiskIdentity& disk, uint16_t queue_count);
+  // Fails if the file was created for another disk.
+  static Result<InflightTable> open_file(const FileDescriptor& file,
+                                         const InflightDescription& description,
+                                         const DiskIdentity& disk, FaultFlag& fault_flag);
+
+  // Returns null if the table has fewer queues.
+  [[nodiscard]] InflightEntries* find_entries(uint32_t queue_index) const;
+
+ private:
+  explicit InflightTable(std::unique_ptr<SharedMapping> mapping) : mapping_(std::move(mapping)) {}
+
+  std::unique_ptr<SharedMapping> mapping_;
+};
+
+}  // namespace symblock::vhost

@@ -1,0 +1,142 @@
+#include "vhost/queue_executor.hpp"
+
+#include <algorithm>
+#include <cerrno>
+
+namespace symblock::vhost {
+namespace {
+
+constexpr uint32_t kMaxPassRequestCount = 256;
+
+}  // namespace
+
+QueueExecutor::QueueExecutor(Reactor& reactor, Device& device, AttachedVolume& volume,
+                             bool is_read_only, RequestPool& pool, Reactor::Task schedule)
+    : reactor_(reactor),
+      device_(&device),
+      volume_(volume),
+      is_read_only_(is_read_only),
+      pool_(pool),
+      account_{.volume_id = static_cast<VolumeId>(device.get_disk().volume_id)},
+      schedule_(std::move(schedule)) {
+  volume_.create_writer(*this);
+}
+
+QueueExecutor::~QueueExecutor() {
+  release_device();
+  while (!requests_.empty()) release_request(requests_.front());
+}
+
+void QueueExecutor::release_device() {
+  device_ = nullptr;
+  pool_.close_account(account_);
+}
+
+QueueExecutor::Step QueueExecutor::process_queues() {
+  std::deque<DeviceQueue>& queues = device_->get_queues();
+  Step step = Step::kIdle;
+  uint32_t remaining_count = kMaxPassRequestCount;
+  // The guest may have withdrawn the request that was waiting for memory.
+  pool_.close_account(account_);
+  for (size_t count = 0; count < queues.size() && step == Step::kIdle; ++count) {
+    const uint32_t previous_count = remaining_count;
+    step = start_requests(queues[first_queue_index_], remaining_count);
+    // The queues take turns, but one that has got no memory at all stays the first.
+    if (step == Step::kNeedsMemory && remaining_count == previous_count) break;
+    if (++first_queue_index_ == queues.size()) first_queue_index_ = 0;
+  }
+  for (DeviceQueue& queue : queues) {
+    if (queue.ring && queue.ring->publish_used_chains()) queue.notify_guest();
+  }
+  return step;
+}
+
+QueueExecutor::Step QueueExecutor::start_requests(DeviceQueue& queue, uint32_t& remaining_count) {
+  for (; device_->can_take_request(queue); --remaining_count) {
+    if (remaining_count == 0) return Step::kContinue;
+    if (!queue.ring->read_next_chain(chain_)) {
+      queue.may_have_requests = false;
+      break;
+    }
+    if (!start_request(queue)) return Step::kNeedsMemory;
+  }
+  return Step::kIdle;
+}
+
+bool QueueExecutor::start_request(DeviceQueue& queue) {
+  GuestMemory& memory = device_->get_memory();
+  const BlockCommand command = decode_command(memory, chain_, is_read_only_);
+  if (memory.has_error()) return false;
+  if (command.status) {
+    queue.ring->take_chain(chain_.head);
+    const auto serial = format_serial(device_->get_disk());
+    const size_t size =
+        command.returns_serial ? std::min(serial.size(), chain_.writable_size - 1) : 0;
+    return_chain(queue, chain_.head, chain_.writable_segments, chain_.writable_size,
+                 get_value_bytes(serial).first(size), *command.status);
+    return true;
+  }
+  // The size also accounts for the copy of the segments.
+  auto* request = static_cast<GuestRequest*>(pool_.acquire_request(
+      account_, std::max<uint32_t>(command.get_data_size(),
+                                   chain_.writable_segments.size() * sizeof(Segment))));
+  if (request == nullptr) return false;
+  requests_.push_back(*request);
+  if (command.type == RequestType::kWrite) {
+    memory.read_segments(chain_.readable_segments, sizeof(virtio_blk_outhdr),
+                         {request->buffer, command.length});
+  }
+  if (memory.has_error()) {
+    release_request(*request);
+    return false;
+  }
+  request->queue = &queue;
+  request->head = chain_.head;
+  request->writable_size = chain_.writable_size;
+  request->writable_segments = chain_.writable_segments;
+  request->type = command.type;
+  request->offset = command.offset;
+  request->length = command.length;
+  request->is_fua = device_->is_write_through() &&
+                    (command.type == RequestType::kWrite || command.type == RequestType::kTrim);
+  request->start_time = reactor_.get_time();
+  queue.ring->take_chain(chain_.head);
+  if (const Result<void> submission = volume_.submit(*request); !submission) {
+    finish_request(*request, submission.error().code);
+  }
+  return true;
+}
+
+void QueueExecutor::handle_completion(BlockRequest& request, int error) {
+  finish_request(static_cast<GuestRequest&>(request), error);
+  schedule_();
+}
+
+void QueueExecutor::finish_request(GuestRequest& request, int error) {
+  if (device_ == nullptr) return release_request(request);
+  if (error == ESHUTDOWN || error == ECANCELED) {
+    // The write may still take effect, so the guest must not take it as failed and go on.
+    device_->get_memory().record_error(make_error(error, "its session or its writer has ended"));
+  } else {
+    const size_t size = error == 0 && request.type == RequestType::kRead ? request.length : 0;
+    return_chain(*request.queue, request.head, request.writable_segments, request.writable_size,
+                 {request.buffer, size}, error == 0 ? VIRTIO_BLK_S_OK : VIRTIO_BLK_S_IOERR);
+  }
+  release_request(request);
+}
+
+void QueueExecutor::return_chain(DeviceQueue& queue, uint16_t head,
+                                 std::span<const Segment> segments, uint64_t writable_size,
+                                 ByteSpan data, uint8_t status) {
+  GuestMemory& memory = device_->get_memory();
+  memory.write_segments(segments, 0, data);
+  memory.write_segments(segments, writable_size - 1, get_value_bytes(status));
+  queue.ring->add_used_chain(head, data.size() + 1);
+}
+
+void QueueExecutor::release_request(GuestRequest& request) {
+  requests_.erase(requests_.iterator_to(request));
+  pool_.release_request(account_, request);
+}
+
+}  // namespace symblock::vhost

@@ -1,0 +1,62 @@
+// Executes the requests of a device's queues on its volume.
+#pragma once
+
+#include "frontend/attached_volume.hpp"
+#include "vhost/block_command.hpp"
+#include "vhost/device.hpp"
+
+namespace symblock::vhost {
+
+// The guest can change its buffers, and a request may outlast its connection. So it has its own
+// copy of the data, and guest addresses instead of pointers.
+struct GuestRequest final : FrontEndRequest {
+  DeviceQueue* queue = nullptr;
+  uint16_t head = 0;
+  uint64_t writable_size = 0;
+  std::vector<Segment> writable_segments;
+};
+
+// Errors that must close the connection are recorded in the device's memory.
+class QueueExecutor final : private AttachedVolume::Handler {
+ public:
+  enum class Step : uint8_t {
+    kIdle,         // Until the next kick or call of `schedule`.
+    kContinue,     // It has stopped to let other connections run.
+    kNeedsMemory,  // Call again after each batch.
+  };
+
+  // `volume` is open. `schedule` runs when there are completions to publish, or challenges.
+  QueueExecutor(Reactor& reactor, Device& device, AttachedVolume& volume, bool is_read_only,
+                RequestPool& pool, Reactor::Task schedule);
+  // Requires that no request is unfinished, or that the client has been destroyed.
+  ~QueueExecutor() override;
+
+  // Starts the available requests, and shows the finished ones to the guest.
+  Step process_queues();
+  // The device is not used any more. Submitted requests still complete.
+  void release_device();
+
+ private:
+  Step start_requests(DeviceQueue& queue, uint32_t& remaining_count);
+  // Of chain_. Returns false if it has not taken the request.
+  bool start_request(DeviceQueue& queue);
+  void return_chain(DeviceQueue& queue, uint16_t head, std::span<const Segment> segments,
+                    uint64_t writable_size, ByteSpan data, uint8_t status);
+  void finish_request(GuestRequest& request, int error);
+  void release_request(GuestRequest& request);
+  void handle_completion(BlockRequest& request, int error) override;
+  void handle_challenge() override { schedule_(); }
+
+  const Reactor& reactor_;
+  Device* device_;  // Null once released.
+  AttachedVolume& volume_;
+  const bool is_read_only_;
+  RequestPool& pool_;
+  RequestPool::Account account_;
+  const Reactor::Task schedule_;
+  boost::intrusive::list<GuestRequest, boost::intrusive::constant_time_size<false>> requests_;
+  DescriptorChain chain_;
+  size_t first_queue_index_ = 0;  // Of the next pass.
+};
+
+}  // namespace symblock::vhost

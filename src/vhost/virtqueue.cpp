@@ -1,0 +1,202 @@
+#include "vhost/virtqueue.hpp"
+
+#include <atomic>
+#include <cerrno>
+
+#include "base/test_hooks.hpp"
+
+namespace symblock::vhost {
+namespace {
+
+std::atomic_ref<uint16_t> get_ring_field(std::byte* ring, size_t offset) {
+  return std::atomic_ref(*reinterpret_cast<uint16_t*>(ring + offset));
+}
+
+uint16_t load_ring_field(std::byte* ring, size_t offset) {
+  return get_ring_field(ring, offset).load(std::memory_order_acquire);
+}
+
+}  // namespace
+
+Result<void> Virtqueue::map_rings(const RingAddresses& addresses) {
+  const auto find_ring = [&](uint64_t address, size_t size, size_t alignment) {
+    std::byte* ring = memory_.find_user_range(address, size);
+    return reinterpret_cast<uintptr_t>(ring) % alignment == 0 ? ring : nullptr;
+  };
+  const size_t event_size = has_event_index_ ? sizeof(uint16_t) : 0;
+  descriptors_ =
+      find_ring(addresses.descriptor_address, size_ * sizeof(vring_desc), VRING_DESC_ALIGN_SIZE);
+  available_ring_ =
+      find_ring(addresses.available_address, get_available_entry_offset(size_) + event_size,
+                VRING_AVAIL_ALIGN_SIZE);
+  used_ring_ = find_ring(addresses.used_address, get_used_entry_offset(size_) + event_size,
+                         VRING_USED_ALIGN_SIZE);
+  if (descriptors_ == nullptr || available_ring_ == nullptr || used_ring_ == nullptr) {
+    return make_error(EPROTO, "a ring of queue {} is misaligned or outside the guest's memory",
+                      addresses.index);
+  }
+  used_log_address_.reset();
+  if ((addresses.flags & kRingLogFlag) != 0) used_log_address_ = addresses.log_address;
+  return {};
+}
+
+// Requests are taken in the ring's order, and each is either published or has an entry. So their
+// sum is the available index, which the front end cannot know after a crash.
+Result<void> Virtqueue::recover_state(uint16_t base_index) {
+  used_index_ = load_ring_field(used_ring_, kRingIndexOffset);
+  available_index_ = base_index;
+  if (inflight_entries_ != nullptr && is_rule_enabled("vhost.recover_inflight_requests")) {
+    for (uint16_t head = 0; head < size_; ++head) {
+      const InflightEntry entry = std::atomic_ref((*inflight_entries_)[head]).load();
+      const bool is_unpublished =
+          (entry & kEntryUsed) != 0 && static_cast<uint16_t>(entry - used_index_) < size_;
+      const bool is_unfinished = entry == kEntryTaken || is_unpublished;
+      store_inflight_entry(head, is_unfinished ? kEntryTaken : kEntryFree);
+      if (is_unfinished) recovered_heads_.push_back(head);
+    }
+    unpublished_count_ = recovered_heads_.size();
+    available_index_ = used_index_ + unpublished_count_;
+  }
+  available_end_ = available_index_;
+  if (!has_event_index_ || !is_rule_enabled("vhost.detect_lost_requests")) return {};
+  // QEMU before 10.1 migrates a guest whose server has crashed, without the entries. Requests
+  // finish in any order, so continuing could repeat a finished write, and drop another one.
+  const uint16_t unknown_count =
+      load_ring_field(used_ring_, get_used_entry_offset(size_)) - available_index_;
+  const uint16_t available_count =
+      load_ring_field(available_ring_, kRingIndexOffset) - available_index_;
+  if (unknown_count == 0 || unknown_count > available_count) return {};
+  return make_error(EIO,
+                    "an earlier server has left {} unknown requests unfinished, as in a migration "
+                    "without the source's agent; restart the guest",
+                    unknown_count);
+}
+
+std::optional<uint16_t> Virtqueue::find_next_head() {
+  if (has_recovered_chains()) return recovered_heads_.back();
+  if (available_index_ == available_end_) {
+    available_end_ = load_ring_field(available_ring_, kRingIndexOffset);
+  }
+  if (available_index_ == available_end_ && has_event_index_) {
+    store_used_field(get_used_entry_offset(size_), available_index_);
+    // The guest either sees that store and kicks, or its request is seen here.
+    std::atomic_thread_fence(std::memory_order_seq_cst);
+    available_end_ = load_ring_field(available_ring_, kRingIndexOffset);
+  }
+  const uint16_t available_count = available_end_ - available_index_;
+  if (available_count == 0) return std::nullopt;
+  if (available_count + unpublished_count_ > size_) {
+    memory_.record_error(make_error(EPROTO, "a queue of {} entries has {} requests", size_,
+                                    available_count + unpublished_count_));
+    return std::nullopt;
+  }
+  return load_ring_field(available_ring_,
+                         get_available_entry_offset(available_index_ & (size_ - 1)));
+}
+
+bool Virtqueue::read_next_chain(DescriptorChain& chain) {
+  const std::optional<uint16_t> head = find_next_head();
+  if (!head) return false;
+  chain.head = *head;
+  chain.readable_segments.clear();
+  chain.writable_segments.clear();
+  chain.readable_size = chain.writable_size = 0;
+  read_descriptors(chain);
+  return !memory_.has_error();
+}
+
+void Virtqueue::read_descriptors(DescriptorChain& chain) {
+  const auto refuse_chain = [&](std::string_view problem) {
+    memory_.record_error(make_error(EPROTO, "the chain at descriptor {} {}", chain.head, problem));
+  };
+  std::optional<uint64_t> indirect_address;
+  uint32_t table_size = size_;
+  uint32_t index = chain.head;
+  // The reference to an indirect table counts too.
+  for (uint32_t count = 0; count <= kMaxQueueSize; ++count) {
+    if (index >= table_size) return refuse_chain("has an index outside its table");
+    vring_desc descriptor{};
+    if (indirect_address) {
+      memory_.read_bytes(*indirect_address + index * sizeof descriptor,
+                         std::as_writable_bytes(std::span(&descriptor, 1)));
+    } else {
+      descriptor = load_value<vring_desc>(descriptors_ + index * sizeof descriptor);
+    }
+    // Keeps the compiler from reading the guest's descriptor a second time.
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+    if (descriptor.addr > UINT64_MAX - descriptor.len) return refuse_chain("wraps around");
+    const bool has_next = (descriptor.flags & VRING_DESC_F_NEXT) != 0;
+    if ((descriptor.flags & VRING_DESC_F_INDIRECT) != 0) {
+      if (indirect_address || has_next || descriptor.len % sizeof descriptor != 0) {
+        return refuse_chain("has an invalid indirect table");
+      }
+      indirect_address = descriptor.addr;
+      table_size = descriptor.len / sizeof descriptor;
+      index = 0;
+      continue;
+    }
+    if ((descriptor.flags & VRING_DESC_F_WRITE) != 0) {
+      chain.writable_segments.push_back({descriptor.addr, descriptor.len});
+      chain.writable_size += descriptor.len;
+    } else {
+      if (!chain.writable_segments.empty()) return refuse_chain("has input after its output");
+      chain.readable_segments.push_back({descriptor.addr, descriptor.len});
+      chain.readable_size += descriptor.len;
+    }
+    if (!has_next) return;
+    index = descriptor.next;
+  }
+  refuse_chain(fmt::format("has a loop or more than {} descriptors", kMaxQueueSize));
+}
+
+void Virtqueue::take_chain(uint16_t head) {
+  if (has_recovered_chains()) return recovered_heads_.pop_back();
+  store_inflight_entry(head, kEntryTaken);
+  ++available_index_;
+  ++unpublished_count_;
+}
+
+void Virtqueue::add_used_chain(uint16_t head, uint32_t written_size) {
+  const uint16_t index = used_index_ + used_heads_.size();
+  const size_t offset = get_used_entry_offset(index & (size_ - 1));
+  store_value(used_ring_ + offset, vring_used_elem{head, written_size});
+  log_used_write(offset, sizeof(vring_used_elem));
+  store_inflight_entry(head, kEntryUsed | index);
+  used_heads_.push_back(head);
+}
+
+bool Virtqueue::publish_used_chains() {
+  // After an error, a request's data or status may be missing.
+  if (used_heads_.empty() || memory_.has_error()) return false;
+  const auto count = static_cast<uint16_t>(used_heads_.size());
+  const uint16_t first_index = std::exchange(used_index_, used_index_ + count);
+  // For recover_state, the event index follows every published request.
+  if (has_event_index_) store_used_field(get_used_entry_offset(size_), available_index_);
+  store_used_field(kRingIndexOffset, used_index_);
+  for (const uint16_t head : used_heads_) store_inflight_entry(head, kEntryFree);
+  used_heads_.clear();
+  unpublished_count_ -= count;
+  // The guest either sees the new index, or its request for an interrupt is seen here.
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  if (!has_event_index_) {
+    return (load_ring_field(available_ring_, 0) & VRING_AVAIL_F_NO_INTERRUPT) == 0;
+  }
+  const uint16_t event_index = load_ring_field(available_ring_, get_available_entry_offset(size_));
+  return static_cast<uint16_t>(event_index - first_index) < count;
+}
+
+void Virtqueue::store_used_field(size_t offset, uint16_t value) {
+  get_ring_field(used_ring_, offset).store(value, std::memory_order_release);
+  log_used_write(offset, sizeof value);
+}
+
+void Virtqueue::log_used_write(size_t offset, size_t size) {
+  if (used_log_address_) memory_.log_write(*used_log_address_ + offset, size);
+}
+
+void Virtqueue::store_inflight_entry(uint16_t head, InflightEntry entry) {
+  if (inflight_entries_ == nullptr) return;
+  std::atomic_ref((*inflight_entries_)[head]).store(entry, std::memory_order_release);
+}
+
+}  // namespace symblock::vhost

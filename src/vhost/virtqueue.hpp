@@ -1,0 +1,78 @@
+// The device's side of a running split virtqueue (virtio 1.2, section 2.7). A malformed ring or
+// chain is recorded as the error of the guest's memory.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "vhost/guest_memory.hpp"
+#include "vhost/inflight_table.hpp"
+
+namespace symblock::vhost {
+
+// A copy of one request's descriptors.
+struct DescriptorChain {
+  uint16_t head = 0;
+  std::vector<Segment> readable_segments;
+  std::vector<Segment> writable_segments;
+  uint64_t readable_size = 0;
+  uint64_t writable_size = 0;
+};
+
+class Virtqueue {
+ public:
+  // `size` is a power of two, up to kMaxQueueSize. `inflight_entries` may be null.
+  Virtqueue(GuestMemory& memory, uint16_t size, bool has_event_index,
+            InflightEntries* inflight_entries)
+      : memory_(memory),
+        size_(size),
+        has_event_index_(has_event_index),
+        inflight_entries_(inflight_entries) {}
+
+  // Call it first, and again whenever the addresses or the memory's regions have changed. After a
+  // failure, only the destructor may run.
+  Result<void> map_rings(const RingAddresses& addresses);
+  // Finds the requests that an earlier connection has left unfinished. Without in-flight entries,
+  // it continues at `base_index` of the available ring. Fails if they are unknown.
+  Result<void> recover_state(uint16_t base_index);
+
+  // Reads the next request without taking it. If it returns false, the guest will send a kick for
+  // the next one, or the memory has an error.
+  bool read_next_chain(DescriptorChain& chain);
+  // Takes the request that read_next_chain has just returned.
+  void take_chain(uint16_t head);
+  // Returns a taken request, which the guest sees only after publish_used_chains.
+  void add_used_chain(uint16_t head, uint32_t written_size);
+  // Returns whether the guest needs an interrupt.
+  bool publish_used_chains();
+
+  [[nodiscard]] bool has_recovered_chains() const { return !recovered_heads_.empty(); }
+  [[nodiscard]] bool is_idle() const { return unpublished_count_ == 0; }
+  [[nodiscard]] uint16_t get_available_index() const { return available_index_; }
+
+ private:
+  std::optional<uint16_t> find_next_head();
+  void read_descriptors(DescriptorChain& chain);
+  void store_used_field(size_t offset, uint16_t value);
+  void log_used_write(size_t offset, size_t size);
+  void store_inflight_entry(uint16_t head, InflightEntry entry);
+
+  GuestMemory& memory_;
+  const uint16_t size_;
+  const bool has_event_index_;
+  InflightEntries* const inflight_entries_;
+  std::byte* descriptors_ = nullptr;
+  std::byte* available_ring_ = nullptr;
+  std::byte* used_ring_ = nullptr;
+  std::optional<uint64_t> used_log_address_;
+
+  uint16_t available_index_ = 0;  // Of the next entry to take.
+  uint16_t available_end_ = 0;    // The ring's index when it was last read.
+  uint16_t used_index_ = 0;       // As published.
+  // The recovered and the taken requests, until they are published. At most size_.
+  uint32_t unpublished_count_ = 0;
+  std::vector<uint16_t> recovered_heads_;  // Not taken yet.
+  std::vector<uint16_t> used_heads_;       // Not published yet.
+};
+
+}  // namespace symblock::vhost

@@ -1,0 +1,1 @@
+add_symblock_test(vhost symblock_vhost symblock_fake_cluster)

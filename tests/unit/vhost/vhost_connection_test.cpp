@@ -1,0 +1,197 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "base/test_hooks.hpp"
+#include "unit/vhost/simulated_agent.hpp"
+
+namespace symblock::vhost {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::UnorderedElementsAre;
+
+constexpr uint64_t kEventIndexFeature = make_feature(VIRTIO_RING_F_EVENT_IDX);
+
+class VhostConnectionTest : public testing::Test {
+ protected:
+  void TearDown() override { test_hooks.disabled_rule = {}; }
+
+  void reconnect(uint64_t features = make_feature(VIRTIO_BLK_F_FLUSH)) {
+    socket.emplace(agent.connect());
+    guest.start_queue(*socket, features);
+    agent.world.run_for(std::chrono::milliseconds(200));
+  }
+
+  void add_write(uint16_t slot, uint32_t length = kBlockSize) {
+    store_bytes(guest.get_buffer(slot, length).data(), fake::make_pattern(length, slot));
+    guest.add_request(slot, VIRTIO_BLK_T_OUT, uint64_t{slot} * length, length);
+    agent.settle();
+  }
+
+  // Slot 1 of three writes finishes before the connection ends.
+  void interrupt_writes(uint64_t features = 0) {
+    guest.set_ring_indices(UINT16_MAX - 1);
+    reconnect(features);
+    agent.cluster.choose_status = fake::hold_request;
+    for (uint16_t slot = 0; slot < 3; ++slot) add_write(slot);
+    agent.cluster.answer(agent.cluster.requests.at(1));
+    agent.settle();
+    socket.reset();
+    agent.settle();
+    agent.cluster.answer_all();
+    agent.settle();
+    ASSERT_THAT(guest.list_used_slots(), ElementsAre(1));
+  }
+
+  // Returns whether a write was applied that was challenged after the front end's unnoticed close.
+  bool is_write_of_closed_connection_applied() {
+    reconnect();
+    agent.cluster.choose_status = fake::hold_request;
+    add_write(0);
+    agent.delivers_events = false;
+    socket.reset();
+    agent.cluster.choose_status = {};
+    agent.cluster.challenge(agent.cluster.requests.at(0));
+    agent.settle();
+    return agent.cluster.read_bytes(agent.volume_id, 0, kBlockSize) != ByteVector(kBlockSize);
+  }
+
+  void store_inflight_entry(uint16_t slot, InflightEntry entry) const {
+    const size_t offset = InflightTable::compute_file_size(0) + 4 * sizeof entry * slot;
+    ASSERT_EQ(pwrite(guest.get_file(ScriptedGuest::File::kInflight).get(), &entry, sizeof entry,
+                     static_cast<off_t>(offset)),
+              sizeof entry);
+  }
+
+  // The destination gets the guest's memory, and a new in-flight table.
+  void migrate_after_a_crash() {
+    interrupt_writes(kEventIndexFeature);
+    for (uint16_t slot = 0; slot < 3; ++slot) store_inflight_entry(slot, kEntryFree);
+    reconnect(kEventIndexFeature);
+  }
+
+  SimulatedAgent agent{{.max_connection_bytes = 256 << 10}};
+  ScriptedGuest guest{agent.volume_id};
+  std::optional<MessageSocket> socket;
+};
+
+TEST_F(VhostConnectionTest, ReconnectionRepeatsExactlyTheUnfinishedRequests) {
+  interrupt_writes(kEventIndexFeature);
+  add_write(3);
+  reconnect(kEventIndexFeature);
+  EXPECT_THAT(guest.list_used_slots(), UnorderedElementsAre(0, 1, 2, 3));
+}
+
+TEST_F(VhostConnectionTest, WithoutRecoveryAReconnectionLosesARequest) {
+  test_hooks.disabled_rule = "vhost.recover_inflight_requests";
+  interrupt_writes();
+  reconnect();
+  EXPECT_THAT(guest.list_used_slots(), ElementsAre(1, 1, 2));
+}
+
+TEST_F(VhostConnectionTest, GuestThatWasMigratedAfterACrashIsRefused) {
+  migrate_after_a_crash();
+  EXPECT_TRUE(socket->is_closed_by_peer());
+  EXPECT_THAT(guest.list_used_slots(), ElementsAre(1));
+}
+
+TEST_F(VhostConnectionTest, WithoutTheDetectionAMigrationAfterACrashRepeatsAFinishedWrite) {
+  test_hooks.disabled_rule = "vhost.detect_lost_requests";
+  migrate_after_a_crash();
+  EXPECT_THAT(guest.list_used_slots(), ElementsAre(1, 1, 2));
+}
+
+TEST_F(VhostConnectionTest, CrashAroundAPublicationRepeatsOnlyTheUnpublishedRequest) {
+  guest.set_ring_indices(UINT16_MAX);
+  reconnect();
+  add_write(0);
+  socket.reset();
+  agent.settle();
+  add_write(1);
+  store_inflight_entry(0, kEntryUsed | UINT16_MAX);
+  store_inflight_entry(1, kEntryUsed | 0);
+  reconnect();
+  EXPECT_THAT(guest.list_used_slots(), ElementsAre(0, 1));
+}
+
+TEST_F(VhostConnectionTest, ChallengedWriteOfAnOpenConnectionIsConfirmed) {
+  reconnect();
+  agent.cluster.choose_status = fake::hold_request;
+  add_write(0);
+  agent.cluster.choose_status = {};
+  agent.cluster.challenge(agent.cluster.requests.at(0));
+  agent.settle();
+  EXPECT_THAT(guest.list_used_slots(), ElementsAre(0));
+}
+
+TEST_F(VhostConnectionTest, ChallengedWriteOfAClosedConnectionIsDropped) {
+  EXPECT_FALSE(is_write_of_closed_connection_applied());
+}
+
+TEST_F(VhostConnectionTest, WithoutTheProbeAClosedConnectionsWriteIsApplied) {
+  test_hooks.disabled_rule = "vhost.probe_front_end";
+  EXPECT_TRUE(is_write_of_closed_connection_applied());
+}
+
+TEST_F(VhostConnectionTest, EachConnectionIsAnotherWriter) {
+  interrupt_writes();
+  reconnect();
+  EXPECT_NE(agent.cluster.requests.front().header.writer_id,
+            agent.cluster.requests.back().header.writer_id);
+}
+
+TEST_F(VhostConnectionTest, RepeatedWriteHasTheDataOfItsStart) {
+  reconnect();
+  agent.cluster.choose_status = fake::hold_request;
+  add_write(0);
+  std::ranges::fill(guest.get_buffer(0, kBlockSize), std::byte{1});
+  agent.cluster.choose_status = {};
+  agent.cluster.answer(agent.cluster.requests.at(0), IoStatus::kRetry);
+  ASSERT_TRUE(agent.world.run_until([&] { return guest.get_used_index() == 1; }));
+  EXPECT_EQ(agent.cluster.read_bytes(agent.volume_id, 0, kBlockSize),
+            fake::make_pattern(kBlockSize, 0));
+}
+
+TEST_F(VhostConnectionTest, StopWaitsForTakenRequestsAndTakesNoOthers) {
+  reconnect();
+  agent.cluster.choose_status = fake::hold_request;
+  add_write(0);
+  ASSERT_TRUE(socket->send_message(MessageCode::kGetRingBase, 0, get_value_bytes(RingState{})));
+  agent.settle();
+  add_write(1);
+  EXPECT_FALSE(socket->receive_message().value());
+  agent.cluster.answer_all();
+  agent.settle();
+  EXPECT_EQ(socket->receive_message().value().value().decode_payload<RingState>()->value, 1);
+  EXPECT_THAT(guest.list_used_slots(), ElementsAre(0));
+}
+
+TEST_F(VhostConnectionTest, RequestsBeyondTheMemoryLimitStayInTheRing) {
+  reconnect();
+  agent.cluster.choose_status = fake::hold_request;
+  for (uint16_t slot = 0; slot < 4; ++slot) add_write(slot, 128 << 10);
+  EXPECT_EQ(agent.cluster.requests.size(), 2);
+  agent.cluster.answer_all();
+  ASSERT_TRUE(agent.world.run_until([&] { return guest.get_used_index() == 4; }));
+}
+
+TEST_F(VhostConnectionTest, ClosedSessionEndsTheConnectionWithoutAStatus) {
+  reconnect();
+  agent.cluster.choose_status = [](auto&) { return IoStatus::kSessionClosed; };
+  add_write(0);
+  EXPECT_TRUE(socket->is_closed_by_peer());
+  EXPECT_THAT(guest.list_used_slots(), IsEmpty());
+}
+
+TEST_F(VhostConnectionTest, DriverWithoutFlushGetsDurableWrites) {
+  reconnect();
+  add_write(0);
+  reconnect(/*features=*/0);
+  add_write(1);
+  EXPECT_EQ(agent.cluster.requests.at(0).header.flags & kIoFua, 0);
+  EXPECT_NE(agent.cluster.requests.at(1).header.flags & kIoFua, 0);
+}
+
+}  // namespace
+}  // namespace symblock::vhost

@@ -16,6 +16,7 @@ from volume_data import BLOCK_SIZE, MIB, open_disk
 
 MAX_IOPS = 200
 QUEUE_DEPTH = 16
+CRASH_SECONDS = (3, 5, 7)
 # Takes ten minutes at one request per second.
 BACKLOG_COUNT = 600
 
@@ -51,8 +52,6 @@ def test_limit_holds_for_all_hosts_while_controllers_crash(start_cluster, front_
     front_end_options = {"library": [], "nbd": ["--nbd", cluster.get_node("agent").nbd_uri],
                          "nvme": ["--nvme", "127.0.0.1"]}[front_end]
     controller_names = cluster.get_node_names("controller")
-    if front_end == "nvme":
-        controller_names.pop()  # The load generator does not reconnect a path.
     rates = []
     unlimited_window_count = 2
 
@@ -64,7 +63,7 @@ def test_limit_holds_for_all_hosts_while_controllers_crash(start_cluster, front_
             cluster.run_command("volume", "set", *cluster.get_volume_names(),
                                 "--max-iops", MAX_IOPS)
             unlimited_window_count += math.ceil(time.monotonic() - start_time)
-        elif len(rates) in (3, 5, 7) and controller_names:
+        elif len(rates) in CRASH_SECONDS:
             name = controller_names.pop()
             cluster.wait_for_health()
             cluster.kill_nodes(name)
@@ -74,7 +73,9 @@ def test_limit_holds_for_all_hosts_while_controllers_crash(start_cluster, front_
         cluster, ["--workload=uniform", "--hosts=4", "--volumes=1", "--threads=1", "--warmup=0",
                   "--set=data_size=16M", f"--queue-depth={QUEUE_DEPTH}", "--duration=9",
                   *front_end_options], handle_second)
-    assert report["io_errors"] == 0
+    # Unlike Linux, the load generator fails the commands that a crashed NVMe path had in flight.
+    max_error_count = len(CRASH_SECONDS) * QUEUE_DEPTH if front_end == "nvme" else 0
+    assert report["io_errors"] <= max_error_count
     limited_rates = rates[unlimited_window_count:]
     assert 0 < sum(limited_rates) <= 1.1 * MAX_IOPS * len(limited_rates)
 

@@ -31,11 +31,12 @@ Only the last was built. The others fail a requirement by construction, so they 
 
 ## What a waiting request must not delay
 
-It waits before it gets a request ID, a credit or a connection. Two things remained, both in NBD.
+It waits before it gets a request ID, a credit or a connection. Three things remained, all in the front ends.
 
 - An attachment ends once its requests have. Those of a broken connection are now cancelled. Those before `NBD_CMD_DISC` must take effect, so they
   start on credit, with one debt at a time.
 - The prober commits to a FUA write's reply only if no other reply can serve as the probe. It counted a throttled request as such a reply.
+- It holds a buffer, and eight volumes could fill an NVMe host's memory. A volume with waiting requests now gets no further buffer from the second half of a budget.
 
 ## Accuracy
 
@@ -54,4 +55,4 @@ It waits before it gets a request ID, a credit or a connection. Two things remai
 
 - Homes do not check that a session obeys the limit.
 - A lone session gets 20 ms of tokens at once, and sends them without pacing.
-- Throttled requests count against a front end's memory. Beyond 32 such NBD connections with 8 MiB each on one thread, or 8 of one host's share, other volumes have only their reserves.
+- Each throttled connection can still hold one request of any size, and those that were admitted before its limit was set.

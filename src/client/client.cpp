@@ -424,6 +424,10 @@ Client::~Client() = default;
 
 Result<void> Client::submit(BlockRequest& request) { return implementation_->submit(request); }
 
+bool Client::has_throttled_requests(VolumeId volume_id) const {
+  return implementation_->get_limiter().has_throttled_requests(volume_id);
+}
+
 void Client::cancel_throttled_requests(const Writer& writer) {
   implementation_->get_limiter().cancel_throttled_requests(writer);
 }

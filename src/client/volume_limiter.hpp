@@ -39,6 +39,10 @@ class VolumeLimiter final : private CompletionHandler {
     return limits_ != nullptr && try_take_limited_request(request);
   }
   // See the functions of Client with these names.
+  [[nodiscard]] bool has_throttled_requests(VolumeId volume_id) const {
+    const auto entry = volumes_.find(volume_id);
+    return entry != volumes_.end() && !entry->second.waiting.empty();
+  }
   void cancel_throttled_requests(const Writer& writer);
   void release_throttled_requests(const Writer& writer);
 

@@ -35,6 +35,9 @@ class FrontEndMemoryBudget {
     if (volume_bytes == 0) volume_bytes_.erase(volume_id);
   }
 
+  [[nodiscard]] bool is_half_full(uint32_t added_size) const {
+    return used_bytes_ + added_size > max_bytes_ / 2;
+  }
   [[nodiscard]] bool is_exhausted() const { return first_waiter_ != nullptr; }
 
  private:

@@ -43,6 +43,12 @@ bool RequestPool::admit_request(const Account& account, uint32_t capacity) {
   if (account.is_limited && account_bytes != 0 && account_bytes + capacity > max_account_bytes_)
     return false;
   if (account_bytes + capacity <= kReservedBytes) return true;
+  // Such a request would only wait, with memory that other volumes can use.
+  if (account.is_throttled && account.is_limited && account_bytes != 0 &&
+      (budget_.is_half_full(capacity) ||
+       (account.host_budget != nullptr && account.host_budget->is_half_full(capacity)))) {
+    return false;
+  }
   return (account.host_budget == nullptr ||
           account.host_budget->admit_request(&account, account.volume_id, capacity)) &&
          budget_.admit_request(&account, account.volume_id, capacity);

@@ -37,7 +37,8 @@ class RequestPool {
     FrontEndMemoryBudget* host_budget = nullptr;  // Null if the host may use the whole limit.
     uint64_t request_bytes = 0;
     uint64_t output_bytes = 0;
-    bool is_limited = true;  // By max_account_bytes.
+    bool is_limited = true;     // By max_account_bytes.
+    bool is_throttled = false;  // Requests of the volume wait for its rate limit.
   };
 
   using RequestFactory = std::function<std::unique_ptr<FrontEndRequest>()>;

@@ -61,7 +61,7 @@ void DestageScheduler::enqueue_flush(SliceHome& home, const PassPointer& pass) {
   entry.queue_id =
       pass == home.get_destager().get_pass() ? home.get_first_key() : pass->blocks.back().volume_id;
   entry.block_count = std::min(pass->blocks.size(), kMinBatchSize);
-  flush_queue_.push(entry);
+  flush_queue_.push(entry, context_.scheduler.get_credits().get_weight(entry.queue_id));
 }
 
 void DestageScheduler::handle_batch_end(WorkClass work_class, size_t block_count) {

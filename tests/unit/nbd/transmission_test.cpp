@@ -1,3 +1,4 @@
+#include "map/volume_limits.hpp"
 #include "nbd/negotiation.hpp"
 #include "unit/nbd/nbd_fixture.hpp"
 
@@ -298,6 +299,28 @@ TEST_F(TransmissionTest, EvictionDropsConnectionsAndReadmissionOpensNewSessions)
   next_client.send_command(kCommandTrim, 0, kBlockSize);
   EXPECT_EQ(next_client.receive_simple_error(), 0U);
   EXPECT_NE(cluster.requests.back().header.session_id, cluster.requests[0].header.session_id);
+}
+
+TEST_F(TransmissionTest, ThrottledVolumeLeavesMemoryForAnother) {
+  constexpr uint32_t kLength = 128 << 10;
+  options.max_thread_bytes = 8 * kLength;
+  const VolumeId other_id = cluster.create_volume("other", kVolumeSize);
+  cluster.edit_map([](MapEditor& editor) {
+    ASSERT_TRUE(set_volume_limits(editor, std::vector<std::string>{"volume"}, {.max_iops = 1}));
+  });
+  cluster.choose_status = [](fake::ReceivedRequest&) { return std::nullopt; };
+  RawClient& throttled_client = open_export();
+  RawClient& other_client = start_negotiation();
+  ASSERT_EQ(other_client.exchange_go("other").back().type, kReplyAck);
+  for (int index = 0; index < 8; ++index) throttled_client.send_command(kCommandRead, 0, kLength);
+  world.run_for(std::chrono::milliseconds(10));
+  // The read exhausts the connection's reserve.
+  other_client.send_command(kCommandRead, 0, kLength);
+  other_client.send_command(kCommandTrim, 0, kBlockSize);
+  world.run_for(std::chrono::milliseconds(10));
+  EXPECT_EQ(std::ranges::count(cluster.requests, other_id,
+                               [](const auto& request) { return request.header.volume_id; }),
+            2);
 }
 
 }  // namespace

@@ -58,14 +58,28 @@ uint32_t CreditTable::compute_credit(const ReplyTarget& target, uint32_t connect
   const FlowState& flow = entry->second;
   const uint32_t competitor_count =
       flow.is_competing ? competing_flow_counts_.at(target.volume_id) : 0;
+  const bool is_flood = may_be_flooded_ && competitor_count >= kMinFloodFlowCount;
+  const bool is_weighted =
+      credit_per_weight_ != 0 && flow.is_competing && !is_flood && is_heavy(target.volume_id);
+  // A light volume's request waits for three batches, and behind the mirror link's records.
+  if (flow.is_competing && !is_flood && !is_weighted && light_volume_tick_count_ != 0 &&
+      is_heavy(target.volume_id) && is_rule_enabled("limit_heavy_volumes")) {
+    const size_t flow_count = heavy_volumes_.count_hot_keys() * competitor_count;
+    return std::max(static_cast<uint32_t>(kHeavyVolumeBudget / flow_count), kInitialCredit);
+  }
   // Single large requests take no share from other flows, but all of them may start to compete.
   const auto divisor = static_cast<uint32_t>(
       flow.is_competing ? competing_flow_counts_.size() * competitor_count : flows_.size());
   const uint32_t transit_credit =
-      std::min(transit_budget_ / divisor, kGrowthFactor * std::max(flow.outstanding_cost, kInitialCredit));
+      is_flood ? kBlockSize
+               : std::min(transit_budget_ / divisor,
+                          kGrowthFactor * std::max(flow.outstanding_cost, kInitialCredit));
   const uint32_t held_credit =
       std::min({kHeldBudget / divisor, flow.outstanding_cost, connection_cost});
-  return std::min(transit_credit + held_credit, kMaxFlowCredit);
+  const uint32_t credit = std::min(transit_credit + held_credit, kMaxFlowCredit);
+  if (!is_weighted) return credit;
+  const double share = credit_per_weight_ * get_weight(target.volume_id) / competitor_count;
+  return static_cast<uint32_t>(std::min<double>(std::max<double>(share, kInitialCredit), credit));
 }
 
 void CreditTable::update_connection(uint64_t channel_id) {

@@ -16,9 +16,6 @@ constexpr size_t kCriticalBlocksPerToken = 16;
 constexpr int64_t kWriteTokensPerTick = 8;
 constexpr int64_t kMaxWriteTokenCount = 256;
 
-// What a batch starts of the requests of competing flows.
-constexpr uint32_t kFairBatchBlockCount = 32;
-
 // Copied blocks in flight (journal/takeover-stall.md).
 constexpr int64_t kMoveBlockLimit = 256;
 constexpr int64_t kRepairBlockLimit = 1024;
@@ -48,7 +45,7 @@ bool Scheduler::try_defer_bulk(Request& request) {
   const IoOperation operation = request.header.operation;
   if (operation != IoOperation::kRead && operation != IoOperation::kWrite) return false;
   FairQueue<Request>& queue = is_host_write(request) ? host_writes_ : reads_and_parts_;
-  if (batch_block_count_ < kFairBatchBlockCount && queue.empty() && find_ready_queue() == nullptr &&
+  if (batch_block_count_ < get_bulk_limit() && queue.empty() && find_ready_queue() == nullptr &&
       !is_throttled(request)) {
     charge_request(request);
     return false;
@@ -79,7 +76,8 @@ bool Scheduler::needs_write_tokens(const Request& request) const {
 }
 
 bool Scheduler::is_throttled(const Request& request) const {
-  return is_host_write(request) && handler_.is_mirror_busy(request);
+  return (write_token_count_ <= 0 && needs_write_tokens(request)) ||
+         (is_host_write(request) && handler_.is_mirror_busy(request));
 }
 
 void Scheduler::charge_request(const Request& request) {
@@ -99,7 +97,7 @@ FairQueue<Request>* Scheduler::find_ready_queue() {
 
 bool Scheduler::finish_batch() {
   FairQueue<Request>* queue = find_ready_queue();
-  for (; queue != nullptr && batch_block_count_ < kFairBatchBlockCount; queue = find_ready_queue()) {
+  for (; queue != nullptr && batch_block_count_ < get_bulk_limit(); queue = find_ready_queue()) {
     Request& request = queue->pop();
     charge_request(request);
     handler_.start_request(request);

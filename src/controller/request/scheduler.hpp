@@ -57,7 +57,7 @@ class Scheduler {
     record_work(request.block_count);
     if (request.part.operation == PartOperation::kUnlock) return try_defer_unlock(request);
     return (get_work_class(request.block_count) == WorkClass::kBulk ||
-            (!request.is_part() && CreditTable::exceeds_initial_credit(request.header))) &&
+            (is_any_space_low_ && is_filling_cache(request))) &&
            try_defer_bulk(request);
   }
   // For each request, and each record that this shard mirrors.

@@ -122,11 +122,28 @@ bool HomeRequests::admit_write(const Write& write) {
 
 void HomeRequests::start_waiting_requests() {
   start_waiting_writes();
-  for (; !waiting_reads_.empty() && active_read_count_ < kMaxActiveReadCount;
-       waiting_reads_.pop_front()) {
-    const auto& [origin, request] = waiting_reads_.front();
-    if (context_.messenger.find_channel(origin.channel_id) == nullptr) continue;
-    context_.scheduler.add_task(read_blocks(origin, request));
+  start_waiting_reads();
+}
+
+void HomeRequests::start_waiting_reads() {
+  const auto start_read = [this](const WaitingRead& read) {
+    if (context_.messenger.find_channel(read.origin.channel_id) == nullptr) return;
+    context_.scheduler.add_task(read_blocks(read.origin, read.request));
+  };
+  for (const WaitingRead& read : new_reads_) {
+    if (waiting_reads_.empty() && active_read_count_ < kMaxActiveReadCount) {
+      start_read(read);
+      continue;
+    }
+    const VolumeLimits* limits = context_.get_map().find_limits(read.request.volume_id);
+    waiting_reads_.push(waiting_read_pool_.acquire() = read,
+                        limits != nullptr ? limits->weight : kDefaultVolumeWeight);
+  }
+  new_reads_.clear();
+  while (!waiting_reads_.empty() && active_read_count_ < kMaxActiveReadCount) {
+    WaitingRead& read = waiting_reads_.pop();
+    start_read(read);
+    waiting_read_pool_.release(read);
   }
 }
 
@@ -354,7 +371,7 @@ bool HomeRequests::handle_read(const RequestOrigin& origin, ByteSpan body) {
   const auto request = consume_value<PoolReadRequest>(body);
   if (!request || !is_valid_read_request(*request)) return false;
   context_.store.get_host_activity().record_read();
-  waiting_reads_.push_back({origin, *request});
+  new_reads_.push_back({origin, *request});
   return true;
 }
 

@@ -3,10 +3,12 @@
 
 #include <deque>
 
+#include "base/object_pool.hpp"
 #include "pool/catch_up.hpp"
 #include "pool/overwrite_confirmer.hpp"
 #include "pool/space_checker.hpp"
 #include "pool/verified_read.hpp"
+#include "shard/fair_queue.hpp"
 
 namespace symblock::pool {
 
@@ -47,6 +49,10 @@ class HomeRequests {
   struct WaitingRead {
     RequestOrigin origin;
     PoolReadRequest request;
+    ListHook queue_hook{};
+
+    friend VolumeId get_queue_volume(const WaitingRead& read) { return read.request.volume_id; }
+    friend uint32_t get_queue_cost(const WaitingRead& read) { return read.request.block_count; }
   };
   // The memory of a read, which later reads reuse.
   struct ReadState {
@@ -65,6 +71,7 @@ class HomeRequests {
   // Returns whether the log has space for `write`, and for the versions that it may replace.
   bool admit_write(const Write& write);
   void start_waiting_writes();
+  void start_waiting_reads();
   void start_write(const Write& write, ByteSpan records);
   Task<> load_and_start_write(WaitingWrite waiting, std::vector<ExtentId> ids);
   [[nodiscard]] uint64_t count_new_blocks(uint32_t base_index, ByteSpan records) const;
@@ -99,7 +106,9 @@ class HomeRequests {
   size_t waiting_size_ = 0;
   uint64_t pending_new_block_count_ = 0;  // An upper bound.
   ReplacedBlockCounts pending_replaced_counts_;
-  std::deque<WaitingRead> waiting_reads_;
+  std::vector<WaitingRead> new_reads_;  // Of this batch.
+  ObjectPool<WaitingRead> waiting_read_pool_;
+  FairQueue<WaitingRead> waiting_reads_;
   size_t active_read_count_ = 0;
   std::vector<std::unique_ptr<ReadState>> free_read_states_;
 };

@@ -11,8 +11,9 @@
 #include "base/object_pool.hpp"
 #include "base/types.hpp"
 #include "controller/replication/peer_link.hpp"
-#include "controller/request/fair_queue.hpp"
+#include "controller/request/request.hpp"
 #include "controller/request/scheduler.hpp"
+#include "shard/fair_queue.hpp"
 
 namespace symblock {
 

@@ -3,7 +3,8 @@
 
 #include <set>
 
-#include "controller/request/fair_queue.hpp"
+#include "controller/request/request.hpp"
+#include "shard/fair_queue.hpp"
 #include "wire/messenger.hpp"
 
 namespace symblock {

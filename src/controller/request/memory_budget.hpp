@@ -8,7 +8,8 @@
 #include <map>
 
 #include "base/object_pool.hpp"
-#include "controller/request/fair_queue.hpp"
+#include "controller/request/request.hpp"
+#include "shard/fair_queue.hpp"
 #include "wire/messenger.hpp"
 #include "wire/reservation.hpp"
 

@@ -119,6 +119,10 @@ struct Request {
   }
 };
 
+// For FairQueue.
+inline VolumeId get_queue_volume(const Request& request) { return request.header.volume_id; }
+inline uint32_t get_queue_cost(const Request& request) { return request.block_count; }
+
 using RequestQueue = IntrusiveList<Request, &Request::queue_hook>;
 
 struct AgeOrder {

@@ -6,8 +6,9 @@
 #include <optional>
 
 #include "controller/request/credit_table.hpp"
-#include "controller/request/fair_queue.hpp"
+#include "controller/request/request.hpp"
 #include "io/reactor.hpp"
+#include "shard/fair_queue.hpp"
 
 namespace symblock {
 

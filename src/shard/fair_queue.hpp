@@ -6,14 +6,12 @@
 #include <cstdint>
 #include <map>
 
-#include "controller/request/request.hpp"
+#include "base/intrusive_list.hpp"
 #include "map/volume_limits.hpp"
 
 namespace symblock {
 
-inline VolumeId get_queue_volume(const Request& request) { return request.header.volume_id; }
-inline uint32_t get_queue_cost(const Request& request) { return request.block_count; }
-
+// `Item` has a ListHook `queue_hook`, and overloads of get_queue_volume and get_queue_cost.
 template <typename Item>
 class FairQueue {
  public:

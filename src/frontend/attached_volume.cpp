@@ -175,7 +175,7 @@ AttachedVolume::Status AttachedVolume::get_status() const {
 
 void AttachedVolume::handle_disconnect_request() {
   has_disconnect_request_ = true;
-  session_.client.release_throttled_requests(*writer_);
+  release_throttled_requests();
 }
 
 void AttachedVolume::handle_disconnection() {

@@ -63,6 +63,8 @@ class AttachedVolume final : private CompletionHandler {
   // a pinned name waits until the map has superseded the name's older connections.
   bool prepare_write();
 
+  // For a client that waits for all its requests in order to stop.
+  void release_throttled_requests() { session_.client.release_throttled_requests(*writer_); }
   // The client will send nothing more, and its unfinished requests must still take effect.
   void handle_disconnect_request();
   // The client has gone, although its requests may be unfinished. Ends the writer.

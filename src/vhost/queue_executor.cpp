@@ -76,6 +76,7 @@ bool QueueExecutor::start_request(DeviceQueue& queue) {
                  get_value_bytes(serial).first(size), *command.status);
     return true;
   }
+  account_.is_throttled = volume_.has_throttled_requests();
   // The size also accounts for the copy of the segments.
   auto* request = static_cast<GuestRequest*>(pool_.acquire_request(
       account_, std::max<uint32_t>(command.get_data_size(),

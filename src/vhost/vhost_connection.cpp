@@ -105,6 +105,9 @@ Result<void> VhostConnection::handle_messages() {
       has_socket_event_ = message.has_value();
       if (!message) return {};
       message_time_ = context_.reactor.get_time();
+      if (message->header.code == MessageCode::kGetRingBase && volume_ != nullptr) {
+        volume_->release_throttled_requests();
+      }
     }
     const Result<bool> is_handled = is_message_blocked().and_then([&](bool is_blocked) {
       return is_blocked ? false : transport_->device.handle_message(*message, opener_.get_status());

@@ -45,12 +45,14 @@ def test_set_changes_only_the_named_settings_or_nothing(cluster):
         "write-back", "write-through"]
 
 
-@pytest.mark.parametrize("front_end", ["library", "nbd", "nvme"])
+@pytest.mark.parametrize("front_end", ["library", "nbd", "nvme", "vhost"])
 def test_limit_holds_for_all_hosts_while_controllers_crash(start_cluster, front_end):
     """One of the controllers serves the tokens. A slow machine only lowers the rate."""
     cluster = start_cluster(nvme="true")
-    front_end_options = {"library": [], "nbd": ["--nbd", cluster.get_node("agent").nbd_uri],
-                         "nvme": ["--nvme", "127.0.0.1"]}[front_end]
+    agent = cluster.get_node("agent")
+    front_end_options = {"library": [], "nbd": ["--nbd", agent.nbd_uri],
+                         "nvme": ["--nvme", "127.0.0.1"],
+                         "vhost": ["--vhost-user-dir", agent.vhost_user_directory]}[front_end]
     controller_names = cluster.get_node_names("controller")
     rates = []
     unlimited_window_count = 2

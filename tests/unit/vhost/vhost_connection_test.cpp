@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "base/test_hooks.hpp"
+#include "map/volume_limits.hpp"
 #include "unit/vhost/simulated_agent.hpp"
 
 namespace symblock::vhost {
@@ -164,6 +165,20 @@ TEST_F(VhostConnectionTest, StopWaitsForTakenRequestsAndTakesNoOthers) {
   agent.cluster.answer_all();
   agent.settle();
   EXPECT_EQ(socket->receive_message().value().value().decode_payload<RingState>()->value, 1);
+  EXPECT_THAT(guest.list_used_slots(), ElementsAre(0));
+}
+
+TEST_F(VhostConnectionTest, StopDoesNotWaitForARateLimit) {
+  agent.cluster.edit_map([&](MapEditor& editor) {
+    const std::vector names{editor.get_map().find_volume(agent.volume_id)->name};
+    ASSERT_TRUE(set_volume_limits(editor, names, {.max_iops = 1}));
+  });
+  reconnect();
+  add_write(0);
+  EXPECT_THAT(guest.list_used_slots(), IsEmpty());
+  ASSERT_TRUE(socket->send_message(MessageCode::kGetRingBase, 0, get_value_bytes(RingState{})));
+  agent.settle();
+  EXPECT_TRUE(socket->receive_message().value());
   EXPECT_THAT(guest.list_used_slots(), ElementsAre(0));
 }
 

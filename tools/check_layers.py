@@ -14,7 +14,7 @@ LAYERS = [
     ["balancer"],
     ["admin", "client", "controller", "pool"],
     ["c_api", "control", "frontend", "management", "metrics"],
-    ["etcd", "nbd", "nvme", "vhost"],
+    ["etcd", "http", "nbd", "nvme", "vhost"],
     ["node"],
     ["cli"],
 ]

@@ -92,11 +92,11 @@ std::vector<Endpoint> AdminClient::list_endpoints() const {
 void AdminClient::connect_next_controller() {
   const std::vector<Endpoint> endpoints = list_endpoints();
   if (endpoints.empty()) return;
-  // The first choice is random, which spreads the hosts over the controllers.
-  const size_t index = endpoint_.host.empty()
-                           ? reactor_.generate_random()
-                           : std::ranges::upper_bound(endpoints, endpoint_) - endpoints.begin() +
-                                 get_retry_stride(endpoints.size()) - 1;
+  const size_t index =
+      endpoint_.host.empty()
+          ? (options_.first_choice ? *options_.first_choice : reactor_.generate_random())
+          : std::ranges::upper_bound(endpoints, endpoint_) - endpoints.begin() +
+                get_retry_stride(endpoints.size()) - 1;
   endpoint_ = endpoints[index % endpoints.size()];
   channel_id_ = messenger_.connect(endpoint_).get_id();
   connect_time_ = reactor_.get_time();
@@ -243,7 +243,7 @@ void AdminClient::handle_close(Channel& channel, int error) {
   if (++failure_count_ % std::max<size_t>(list_endpoints().size(), 1) != 0) {
     connect_next_controller();
   } else if (!denial_.empty()) {
-    deny_unsent_requests();
+    deny_requests();
   } else if (options_.report_failure && !is_channel_ready_ &&
              report_limiter_.try_acquire(reactor_.get_time())) {
     options_.report_failure(fmt::format("no controller is reachable{}", last_failure_));
@@ -251,13 +251,17 @@ void AdminClient::handle_close(Channel& channel, int error) {
 }
 
 // One controller may have the wrong key itself, so only a whole round of failures is a denial.
-void AdminClient::deny_unsent_requests() {
+void AdminClient::deny_requests() {
   const auto error = make_error(EACCES, "access denied{}", std::exchange(denial_, {}));
   std::list<PendingRequest> requests = std::exchange(requests_, {});
-  const auto is_unsent = [](const PendingRequest& request) { return request.send_count == 0; };
-  std::ranges::remove_copy_if(requests, std::back_inserter(requests_), is_unsent);
+  // A change that was sent may have taken effect, so it waits for its timeout.
+  const auto has_no_effect = [](const PendingRequest& request) {
+    return request.send_count == 0 ||
+           get_required_role(request.envelope.request) == AdminRole::kViewer;
+  };
+  std::ranges::remove_copy_if(requests, std::back_inserter(requests_), has_no_effect);
   for (const PendingRequest& request : requests) {
-    if (is_unsent(request)) request.callback(error);
+    if (has_no_effect(request)) request.callback(error);
   }
 }
 

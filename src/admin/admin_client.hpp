@@ -31,6 +31,8 @@ struct AdminClientOptions {
   Duration session_renewal_interval = std::chrono::minutes(1);
   // If set, gets the cause at most every 10 s while requests wait and no controller is reachable.
   std::function<void(std::string_view)> report_failure;
+  // Selects the first controller. By default that is random, which spreads the clients.
+  std::optional<uint64_t> first_choice;
 };
 
 // Belongs to one reactor. It renews the sessions that it opened for as long as it exists, and
@@ -52,6 +54,7 @@ class AdminClient final : private MessageHandler {
   // From now on, stays connected to a controller that is up, which announces each map version.
   void stay_connected() { schedule_connection_check(); }
   [[nodiscard]] bool is_connected() const { return channel_id_ != 0 && is_channel_ready_; }
+  [[nodiscard]] bool has_pending_requests() const { return !requests_.empty(); }
 
  private:
   struct PendingRequest {
@@ -75,7 +78,7 @@ class AdminClient final : private MessageHandler {
   void check_timeouts();
   void complete_request(std::list<PendingRequest>::iterator request, Result<AdminReply> result);
   void handle_reply(AdminReply reply);
-  void deny_unsent_requests();
+  void deny_requests();
   void renew_sessions();
   void schedule_close(const AdminRequest& failed_close);
   void schedule_connection_check();

@@ -6,6 +6,7 @@
 #include "config/deployment.hpp"
 #include "config/key_file.hpp"
 #include "management/command_error.hpp"
+#include "node/api_process.hpp"
 
 namespace symblock {
 namespace {
@@ -69,6 +70,7 @@ bool has_deployment_files(const std::filesystem::path& directory) {
 Json write_bundles(const ClusterConfig& config, const std::filesystem::path& directory) {
   const ClientConfig client = make_client_file(config, directory);
   require_success(save_client_config(client, get_client_file_path(directory)));
+  require_success(save_api_authority(config, directory));
   require_success(create_private_directory(directory / kBundlesDirectoryName));
   Json rows = Json::array();
   const auto machine_units = list_machine_units(config);

@@ -1,4 +1,3 @@
-#include <algorithm>
 #include <filesystem>
 
 #include "cli/attachment_commands.hpp"
@@ -6,9 +5,8 @@
 #include "cli/command.hpp"
 #include "cli/output.hpp"
 #include "management/command_error.hpp"
+#include "management/host_description.hpp"
 #include "management/host_operations.hpp"
-#include "management/session_operations.hpp"
-#include "management/volume_usage.hpp"
 #include "nvme/authentication.hpp"
 
 namespace symblock {
@@ -16,45 +14,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-Json describe_host(const ClusterMap& map, const Host& host) {
-  Json::array_t writable_names;
-  Json::array_t read_only_names;
-  Json::array_t snapshot_names;
-  for (const Grant& grant : host.grants) {
-    if (grant.allows_snapshots) snapshot_names.emplace_back(map.find_volume(grant.volume_id)->name);
-    (grant.is_writable ? writable_names : read_only_names)
-        .emplace_back(map.find_volume(grant.volume_id)->name);
-  }
-  return {{"name", host.name},
-          {"state", host.is_fenced ? "fenced" : "active"},
-          {"key_version", host.key_version},
-          {"session_count",
-           std::ranges::count(std::views::values(*map.sessions), host.id, &Session::host_id)},
-          {"read_write_volumes", writable_names},
-          {"read_only_volumes", read_only_names},
-          {"snapshot_volumes", snapshot_names},
-          {"nqn", host.nvme.nqn.empty() ? Json() : Json(host.nvme.nqn)},
-          {"nvme_addresses", host.nvme.addresses}};
-}
-
-// By volume name.
-Json describe_namespaces(const ClusterMap& map, const Host& host) {
-  Json ids = Json::object();
-  for (const Grant& grant : host.grants) {
-    if (grant.namespace_id != 0) ids[map.find_volume(grant.volume_id)->name] = grant.namespace_id;
-  }
-  return ids;
-}
-
-// A host sees only itself.
 void print_hosts(ClusterConnection& connection, bool is_json) {
-  const MapPointer map = connection.fetch_map();
-  const std::string own_name = connection.get_host_name();
-  Json::array_t rows;
-  for (const auto& [id, host] : *map->hosts) {
-    if (own_name.empty() || host.name == own_name) rows.push_back(describe_host(*map, host));
-  }
-  print_rows(sort_by_name(std::move(rows)),
+  print_rows(describe_hosts(connection),
              {{"NAME", "name"},
               {"STATE", "state"},
               {"SESSIONS", "session_count"},
@@ -66,20 +27,7 @@ void print_hosts(ClusterConnection& connection, bool is_json) {
 void add_host_show_command(CLI::App& noun, CommandOptions& client) {
   const auto name = std::make_shared<std::string>();
   const auto show_host = [name, &client](ClusterConnection& connection) {
-    const MapPointer map = connection.fetch_map();
-    const Host& host = require_host(*map, *name, connection.get_host_name());
-    Json::array_t volume_names;
-    for (const auto& [id, host_names] : fetch_volume_usage(connection).attached_hosts) {
-      const Volume* volume = map->find_volume(id);
-      if (volume != nullptr && host_names.contains(*name)) volume_names.emplace_back(volume->name);
-    }
-    Json::array_t owners;
-    for (const Json& row : describe_session_owners(*map, host.id)) owners.push_back(row["owner"]);
-    Json description = describe_host(*map, host);
-    description["attached_volumes"] = volume_names;
-    description["session_owners"] = owners;
-    description["nvme_namespaces"] = describe_namespaces(*map, host);
-    print_object(description, client.is_json);
+    print_object(describe_host(connection, *name), client.is_json);
   };
   add_client_command(noun, "show", "Show one host, its grants and its connections", client,
                      show_host)

@@ -50,7 +50,7 @@ bool has_printed_json() { return is_json_printed; }
 
 void print_json(const Json& value) {
   SYMBLOCK_CHECK(!std::exchange(is_json_printed, true));
-  fmt::print("{}\n", value.dump(-1, ' ', false, Json::error_handler_t::replace));
+  fmt::print("{}", format_json(value));
 }
 
 void print_table(const Json& rows, const std::vector<Column>& columns) {

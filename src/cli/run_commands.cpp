@@ -1,6 +1,7 @@
 #include "cli/command.hpp"
 #include "io/endpoint_text.hpp"
 #include "management/command_error.hpp"
+#include "node/api_process.hpp"
 #include "node/run_node.hpp"
 #include "node/storage_id.hpp"
 
@@ -116,6 +117,61 @@ void add_agent_command(CLI::App& noun) {
   });
 }
 
+struct ApiArguments {
+  std::filesystem::path cluster_path;
+  std::filesystem::path client_path;
+  std::optional<std::string> endpoint;
+  ApiOptions options;
+};
+
+void run_api_command(ApiArguments& arguments) {
+  std::optional<Endpoint> endpoint;
+  if (arguments.endpoint) {
+    endpoint = require_success<UsageError>(parse_endpoint(*arguments.endpoint));
+    if (endpoint->port == 0) {
+      throw UsageError("--listen {}: expected ADDRESS:PORT", *arguments.endpoint);
+    }
+    arguments.options.endpoint = *endpoint;
+  }
+  if (!arguments.client_path.empty()) {
+    return require_success(
+        run_api(require_success(load_client_config(arguments.client_path)), arguments.options));
+  }
+  if (arguments.cluster_path.empty()) throw UsageError("pass --cluster-file FILE or --config FILE");
+  const ClusterConfig config = require_success(load_cluster_config(arguments.cluster_path));
+  if (!endpoint) endpoint = config.api_endpoint;
+  if (!endpoint)
+    throw UsageError("pass --listen ADDRESS:PORT, or set api_listen in the cluster file");
+  arguments.options.endpoint = *endpoint;
+  require_success(run_api(config, arguments.options));
+}
+
+void add_api_command(CLI::App& noun) {
+  const auto arguments = std::make_shared<ApiArguments>();
+  ApiOptions& options = arguments->options;
+  CLI::App& command = *noun.add_subcommand("api", "Serve the management API over HTTPS");
+  CLI::Option* cluster_file = add_cluster_file_option(command, arguments->cluster_path);
+  command.add_option("NAME", options.name, "The process's name in its log (default: api)");
+  CLI::Option* listen =
+      command.add_option("--listen", arguments->endpoint, "The endpoint (default: api_listen)")
+          ->type_name("ADDRESS:PORT");
+  CLI::Option* certificate =
+      command
+          .add_option("--certificate", options.certificate_path,
+                      "A PEM certificate chain (default: one from the cluster's own authority)")
+          ->type_name("FILE");
+  certificate->needs(command.add_option("--private-key", options.private_key_path, "Its PEM key")
+                         ->type_name("FILE")
+                         ->needs(certificate));
+  command
+      .add_option("--config", arguments->client_path,
+                  "Any client file, for a machine without the cluster key. Its key is not used")
+      ->type_name("FILE")
+      ->excludes(cluster_file)
+      ->needs(listen, certificate);
+  command.callback([arguments] { run_api_command(*arguments); });
+}
+
 }  // namespace
 
 void add_run_commands(CLI::App& root) {
@@ -123,6 +179,7 @@ void add_run_commands(CLI::App& root) {
   add_storage_role_command(noun, "controller", "Run a controller", run_controller);
   add_storage_role_command(noun, "pool", "Run a pool node", run_pool);
   add_agent_command(noun);
+  add_api_command(noun);
   const auto is_bootstrap = std::make_shared<bool>();
   add_role_command(noun, "etcd", "Run an etcd member",
                    [is_bootstrap](const ClusterConfig& config, std::string_view name) {

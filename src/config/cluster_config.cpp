@@ -222,6 +222,8 @@ Result<ClusterConfig> load_cluster_config_without_key(const std::filesystem::pat
     read_entries(reader, "controller", config.controllers, read_controller);
     read_entries(reader, "pool", config.pools, read_pool);
     read_entries(reader, "agent", config.agents, read_agent);
+    if (reader.has_key("api_listen"))
+      reader.read_endpoint("api_listen", config.api_endpoint.emplace());
     reader.read_path("key_file", config.key_path);
     reader.read_boolean("trust_loopback_nbd", config.trusts_loopback_nbd);
     for (const auto& [key, field] : kOptionalBooleanKeys) {
@@ -263,6 +265,7 @@ Result<void> save_cluster_config(const ClusterConfig& config, const std::filesys
   insert_entries(table, "controller", config.controllers);
   insert_entries(table, "pool", config.pools);
   insert_entries(table, "agent", config.agents);
+  if (config.api_endpoint) table.insert("api_listen", format_endpoint_text(*config.api_endpoint));
   table.insert("key_file", config.key_path.string());
   if (config.pool_replica_count != ClusterConfig().pool_replica_count) {
     table.insert("pool_replicas", int64_t{config.pool_replica_count});
@@ -324,6 +327,10 @@ std::filesystem::path get_cluster_file_path(const std::filesystem::path& directo
 
 std::filesystem::path get_client_file_path(const std::filesystem::path& directory) {
   return directory / "client.toml";
+}
+
+std::filesystem::path get_api_authority_path(const std::filesystem::path& directory) {
+  return directory / "api-ca.crt";
 }
 
 std::filesystem::path get_default_cache_path(uint64_t cluster_id,

@@ -106,7 +106,8 @@ struct ClusterConfig {
   // The same for the files of a pool node, and for the reserve of an etcd member.
   std::optional<bool> preallocates_pool_files;
   std::optional<bool> preallocates_etcd_reserve;
-  uint32_t pool_replica_count = 2;  // Of a new cluster. Afterward the map has it.
+  uint32_t pool_replica_count = 2;         // Of a new cluster. Afterward the map has it.
+  std::optional<Endpoint> api_endpoint{};  // Of `run api`, on whichever machine runs it.
 
   friend bool operator==(const ClusterConfig&, const ClusterConfig&) = default;
 };
@@ -143,6 +144,7 @@ uint32_t choose_slice_count(const ClusterConfig& config);
 // The files in the directory of `up` or `init`, or in a bundle.
 std::filesystem::path get_cluster_file_path(const std::filesystem::path& directory);
 std::filesystem::path get_client_file_path(const std::filesystem::path& directory);
+std::filesystem::path get_api_authority_path(const std::filesystem::path& directory);
 std::filesystem::path get_default_cache_path(uint64_t cluster_id, std::string_view controller_name);
 
 // Returns a client with the cluster key, which no deletion of an administrator affects.

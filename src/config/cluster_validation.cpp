@@ -66,6 +66,10 @@ class ClusterValidator {
     check_value(config.pool_replica_count >= kMinPoolReplicaCount &&
                     config.pool_replica_count <= kMaxPoolReplicaCount,
                 "pool_replicas", config.pool_replica_count, "expected 2 or 3");
+    if (config.api_endpoint) {
+      check_value(config.api_endpoint->port != 0, "api_listen",
+                  format_endpoint_text(*config.api_endpoint), "expected ADDRESS:PORT");
+    }
     check_value(
         config.failure_timeout >= kMinFailureTimeout &&
             config.failure_timeout <= kMaxFailureTimeout,

@@ -19,6 +19,7 @@ constexpr uint16_t kNvmePort = 4420;
 constexpr uint16_t kPoolPort = 7300;
 constexpr uint16_t kEtcdClientPort = 7600;
 constexpr uint16_t kEtcdPeerPort = 7601;
+constexpr uint16_t kApiPort = 7643;
 constexpr uint16_t kSecondDiskPort = 7700;
 constexpr uint16_t kPortsPerNode = 300;
 constexpr uint16_t kMetricsPortOffset = 290;
@@ -274,6 +275,9 @@ Result<void> add_machines(const DeploymentRequest& request, ClusterConfig& confi
   }
   if (is_new_cluster) {
     if (auto added = add_etcd_members(request, config); !added) return added;
+    // Only a machine whose administrator enables symblock-api.service listens there.
+    const bool is_ipv6 = config.etcd_members.front().address.find(':') != std::string::npos;
+    config.api_endpoint = {is_ipv6 ? "::" : "0.0.0.0", kApiPort};
     config.slice_count = request.slice_count.value_or(choose_slice_count(config));
     // Three replicas are rebuilt only with a fourth failure domain.
     const uint32_t count = request.pool_replica_count.value_or(

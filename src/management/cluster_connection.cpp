@@ -6,6 +6,7 @@
 
 #include "admin/admin_operations.hpp"
 #include "management/command_error.hpp"
+#include "map/administrators.hpp"
 #include "map/volume_access.hpp"
 
 namespace symblock {
@@ -15,12 +16,14 @@ constexpr Duration kDatabaseTimeout = std::chrono::seconds(3);
 
 }  // namespace
 
-ClusterConnection::ClusterConnection(const ClientConfig& config, NoticeHandler notice_handler)
+ClusterConnection::ClusterConnection(const ClientConfig& config, NoticeHandler notice_handler,
+                                     std::shared_ptr<ConnectionGroup> group)
     : config_(config),
       notice_handler_(std::move(notice_handler)),
       reactor_(require_success(UringReactor::create(kControlReactorOptions))),
-      client_(*reactor_, store_, make_client_identity(config),
-              {.endpoints = config.controller_endpoints}) {}
+      group_(std::move(group)),
+      client_(*reactor_, group_->store, make_client_identity(config),
+              {.endpoints = config.controller_endpoints, .first_choice = group_->first_choice}) {}
 
 ClusterConnection::PendingReply ClusterConnection::submit_request(AdminRequest request,
                                                                   Duration timeout) {
@@ -52,6 +55,17 @@ Result<AdminReply> ClusterConnection::send_request(AdminRequest request, Duratio
   const PendingReply reply = submit_request(std::move(request), timeout);
   while (!*reply) reactor_->run_once(timeout);
   return **reply;
+}
+
+// The store may know of a deletion that the controller has missed.
+Result<void> ClusterConnection::verify_credential() {
+  const Result<AdminReply> reply = send_request({.operation = AdminOperation::kRenewSessions});
+  const AdministratorId id = make_client_identity(config_).get_administrator_id();
+  if (get_map() != nullptr && id < get_map()->settings.next_administrator_id &&
+      !check_admin_role(*get_map(), id, AdminRole::kViewer)) {
+    return make_error(EACCES, "the administrator with ID {} was deleted", id);
+  }
+  return reply.map([](const AdminReply&) {});
 }
 
 MapPointer ClusterConnection::apply_change(AdminRequest request) {

@@ -13,12 +13,22 @@
 
 namespace symblock {
 
+// What the connections of one process share.
+struct ConnectionGroup {
+  MapStore store;
+  // As in AdminClientOptions. One controller commits concurrent changes together, while those of
+  // different controllers conflict in etcd.
+  std::optional<uint64_t> first_choice;
+};
+
 class ClusterConnection {
  public:
   // Empty until the request has an outcome.
   using PendingReply = std::shared_ptr<const std::optional<Result<AdminReply>>>;
 
-  ClusterConnection(const ClientConfig& config, NoticeHandler notice_handler);
+  // In a shared `group`, having a map proves no key: call verify_credential first.
+  ClusterConnection(const ClientConfig& config, NoticeHandler notice_handler,
+                    std::shared_ptr<ConnectionGroup> group = std::make_shared<ConnectionGroup>());
 
   // For the operations that use this connection.
   void report_progress(std::string_view text) { notice_handler_(NoticeKind::kProgress, text); }
@@ -34,13 +44,17 @@ class ClusterConnection {
     return std::bind_front(&ClusterConnection::send_request, this);
   }
 
+  // Needs no etcd. Fails with EACCES if the controllers refuse the key.
+  Result<void> verify_credential();
+  [[nodiscard]] bool has_pending_requests() const { return client_.has_pending_requests(); }
+
   // Throws CommandError unless the change is committed. Returns a map that includes it.
   MapPointer apply_change(AdminRequest request);
   // Returns a map that includes every completed change. While etcd is unavailable, it reports a
   // warning and returns one controller's map. Throws CommandError if no controller answers.
   MapPointer fetch_map();
   // Returns the newest map received so far, or null.
-  [[nodiscard]] MapPointer get_map() const { return store_.get_map(); }
+  [[nodiscard]] MapPointer get_map() const { return group_->store.get_map(); }
   [[nodiscard]] const ClientConfig& get_config() const { return config_; }
   // Returns the host whose client file is in use, or "" for an administrator's.
   [[nodiscard]] std::string get_host_name() const;
@@ -48,13 +62,13 @@ class ClusterConnection {
   void require_administrator() const;
   // For a Client that shares this connection's event loop and map.
   [[nodiscard]] UringReactor& get_reactor() const { return *reactor_; }
-  [[nodiscard]] MapStore& get_store() { return store_; }
+  [[nodiscard]] MapStore& get_store() { return group_->store; }
 
  private:
   ClientConfig config_;
   NoticeHandler notice_handler_;
   std::unique_ptr<UringReactor> reactor_;
-  MapStore store_;
+  std::shared_ptr<ConnectionGroup> group_;
   AdminClient client_;
 };
 

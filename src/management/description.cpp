@@ -12,6 +12,10 @@ constexpr size_t kMaxListedNameCount = 6;
 
 }  // namespace
 
+std::string format_json(const Json& value) {
+  return value.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
+}
+
 Json::array_t sort_by_name(Json::array_t rows) {
   std::ranges::sort(
       rows, [](const Json& left, const Json& right) { return left["name"] < right["name"]; });

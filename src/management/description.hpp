@@ -10,6 +10,9 @@ namespace symblock {
 
 using Json = nlohmann::ordered_json;
 
+// Returns one line, in which invalid UTF-8 is replaced.
+[[nodiscard]] std::string format_json(const Json& value);
+
 // Each of `rows` is an object with the key "name".
 [[nodiscard]] Json::array_t sort_by_name(Json::array_t rows);
 

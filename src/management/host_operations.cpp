@@ -44,6 +44,16 @@ MarkList give_host_access(ClusterConnection& connection, const AdminRequest& req
   return marks;
 }
 
+std::optional<ClientConfig> derive_host_config(const ClusterConnection& connection,
+                                               const Host& host) {
+  ClientConfig config = connection.get_config();
+  if (make_client_identity(config).get_administrator_id() != host.key_issuer_id)
+    return std::nullopt;
+  config.host_name = host.name;
+  config.credential = derive_host_credential(config.credential, host.name, host.key_version);
+  return config;
+}
+
 // The key is derived here from the administrator's, so it never crosses the network.
 HostKey issue_host_key(ClusterConnection& connection, const AdminRequest& request) {
   require_success(check_name(request.host_name, "host"));

@@ -15,6 +15,10 @@ struct HostKey {
   MarkList marks;
 };
 
+// Returns the host's client file, if the connection's administrator has issued its key.
+std::optional<ClientConfig> derive_host_config(const ClusterConnection& connection,
+                                               const Host& host);
+
 // `request` is a kCreateHost or a kRekeyHost.
 HostKey issue_host_key(ClusterConnection& connection, const AdminRequest& request);
 

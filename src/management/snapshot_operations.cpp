@@ -50,6 +50,25 @@ Json create_snapshots(ClusterConnection& connection, const SnapshotSelection& se
   return rows;
 }
 
+std::optional<Json> describe_created_snapshots(ClusterConnection& connection,
+                                               const SnapshotSelection& selection) {
+  const MapPointer map = connection.get_map();
+  const auto entries =
+      get_named_snapshots(VolumeView(*map, connection.get_host_name()), selection.names);
+  if (!entries || std::ranges::any_of(*entries, [&](const VolumeSnapshot& entry) {
+        return !is_closed(*entry.snapshot) ||
+               entry.snapshot->first_id != entries->front().snapshot->first_id;
+      })) {
+    return std::nullopt;
+  }
+  if (selection.awaits_durability)
+    require_success(make_snapshot_client(connection).make_durable(*entries));
+  Json rows = Json::array();
+  for (const VolumeSnapshot& entry : *entries)
+    rows.push_back(describe_snapshot(*connection.get_map(), entry));
+  return rows;
+}
+
 Json describe_snapshots(ClusterConnection& connection,
                         const std::vector<std::string>& volume_names) {
   const MapPointer map = connection.fetch_map();

@@ -17,6 +17,9 @@ struct SnapshotSelection {
 
 // Returns the descriptions of the new snapshots.
 Json create_snapshots(ClusterConnection& connection, const SnapshotSelection& selection);
+// Returns what their creation has returned, or nothing unless they exist and have one instant.
+std::optional<Json> describe_created_snapshots(ClusterConnection& connection,
+                                               const SnapshotSelection& selection);
 // Without `volume_names`, describes the snapshots of all volumes. Ordered by volume, oldest first.
 Json describe_snapshots(ClusterConnection& connection,
                         const std::vector<std::string>& volume_names);

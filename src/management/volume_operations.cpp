@@ -73,17 +73,25 @@ void apply_policy_change(ClusterConnection& connection, const AdminRequest& requ
 
 }  // namespace
 
-Json describe_volumes(ClusterConnection& connection) {
+Json::array_t describe_volumes(ClusterConnection& connection, const NameSelection& selection,
+                               const std::string& host_name) {
   const MapPointer map = connection.fetch_map();
   VolumeUsage usage = fetch_volume_usage(connection);
   const HealthSummary summary = summarize_health(*map);
   Json::array_t rows;
   const VolumeView view(*map, connection.get_host_name());
   const CloneDescriber clones(view);
-  for (const Volume* volume : view.list_volumes()) {
+  std::vector<const Volume*> volumes = view.list_volumes();
+  if (!host_name.empty()) {
+    const Host& host = require_host(*map, host_name, connection.get_host_name());
+    std::erase_if(volumes,
+                  [&](const Volume* volume) { return host.find_grant(volume->id) == nullptr; });
+  }
+  selection.select_entries(volumes, std::mem_fn(&Volume::name));
+  for (const Volume* volume : volumes) {
     rows.push_back(describe_volume(*volume, summary, usage, clones));
   }
-  return sort_by_name(std::move(rows));
+  return rows;
 }
 
 Json describe_volume(ClusterConnection& connection, const std::string& name) {

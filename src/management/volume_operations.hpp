@@ -5,11 +5,14 @@
 
 #include "management/cluster_connection.hpp"
 #include "management/description.hpp"
+#include "management/name_selection.hpp"
 
 namespace symblock {
 
-// A host sees only the volumes that are granted to it.
-Json describe_volumes(ClusterConnection& connection);
+// A host sees only the volumes that are granted to it. Unless `host_name` is empty, the result has
+// only that host's.
+Json::array_t describe_volumes(ClusterConnection& connection, const NameSelection& selection = {},
+                               const std::string& host_name = {});
 Json describe_volume(ClusterConnection& connection, const std::string& name);
 // Returns the slice and the nodes that hold the byte `offset` of the volume.
 Json describe_location(ClusterConnection& connection, const std::string& name, uint64_t offset);

@@ -137,7 +137,7 @@ def write_archive(directory, cache_directory):
                  "--file", ARCHIVE_DIRECTORY / f"{version}.tar.gz",
                  "cluster.toml", "cluster.key", "client.toml", "host.toml", "caches",
                  *(f"{name}.id" for name in cluster.get_node_names("pool")),
-                 *(node.name for node in cluster.get_nodes() if node.role != "agent"),
+                 *(node.name for node in cluster.get_nodes() if node.role not in ("agent", "api")),
                  cwd=directory)
 
 

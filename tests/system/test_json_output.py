@@ -86,7 +86,7 @@ COMMAND_LINES = """
     start pool-1 --dir {directory}
 """.replace("\n        ", " ").strip().split("\n    ")
 # They run until a signal, and have a test of their own. `run etcd` is replaced by etcd.
-NODE_COMMANDS = {("run", role) for role in ("controller", "pool", "agent", "etcd")}
+NODE_COMMANDS = {("run", role) for role in ("controller", "pool", "agent", "api", "etcd")}
 
 
 @functools.cache
@@ -118,7 +118,7 @@ def test_every_command_prints_one_value(start_cluster, scratch_directory):
         assert isinstance(value, (dict, list)) and "error" not in value, line
 
 
-@pytest.mark.parametrize("role", ["controller", "pool", "agent"])
+@pytest.mark.parametrize("role", ["controller", "pool", "agent", "api"])
 def test_a_node_prints_one_value_when_it_exits(cluster, role):
     name = cluster.get_node_names(role)[0]
     arguments = ["run", role, "--cluster-file", cluster.directory / "cluster.toml", name]

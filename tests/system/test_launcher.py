@@ -46,7 +46,8 @@ def test_up_writes_the_node_list_and_restarts_with_the_same_settings(start_clust
         **{f"controller-{number}": {"nbd_uri", "cache_path", "metrics_uri"} for number in (1, 2)},
         **{f"pool-{number}": {"data_dir", "metrics_uri"} for number in (1, 2, 3)},
         **{f"etcd-{number}": {"data_dir"} for number in (1, 2, 3)},
-        "agent": {"nbd_uri", "metrics_uri", "vhost_user_directory"}}
+        "agent": {"nbd_uri", "metrics_uri", "vhost_user_directory"},
+        "api": {"api_uri", "ca_path"}}
     assert all(map(cluster.find_process, cluster.get_node_names()))
     data = create_filled_volume(cluster, "disk")
 

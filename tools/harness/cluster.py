@@ -78,6 +78,8 @@ class Node:
     data_dir: str = ""
     log_path: str = ""
     metrics_uri: str = ""
+    api_uri: str = ""
+    ca_path: str = ""
 
 
 class Cluster:

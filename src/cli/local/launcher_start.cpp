@@ -14,6 +14,7 @@
 #include "management/cluster_status.hpp"
 #include "management/command_error.hpp"
 #include "management/polling.hpp"
+#include "node/api_process.hpp"
 #include "node/storage_id.hpp"
 
 namespace symblock {
@@ -27,7 +28,8 @@ constexpr Duration kListenTimeout = std::chrono::minutes(10);
 constexpr Duration kEtcdListenTimeout = std::chrono::seconds(5);
 constexpr Duration kRedundancyTimeout = std::chrono::seconds(60);
 
-constexpr std::array kClusterFileNames{"nodes.json", "client.toml", "cluster.toml", "cluster.key"};
+constexpr std::array kClusterFileNames{"nodes.json", "client.toml", "cluster.toml", "cluster.key",
+                                       "api-ca.crt"};
 
 // A creation overwrites these files, and deletes them if it fails, so none may exist beforehand.
 void create_cluster_file(const fs::path& directory, const LocalSettings& settings) {
@@ -142,16 +144,22 @@ void print_summary(LocalCluster& cluster, const ClusterStatus& status) {
   for (const LocalNode* agent : cluster.select_nodes(&LocalNode::is_agent)) {
     fmt::print("Volumes are served at {}/VOLUME\n", agent->nbd_uri);
   }
+  for (const LocalNode* api : cluster.select_nodes(&LocalNode::is_api)) {
+    fmt::print("The API is at {}/v1, with the authority {}\n", api->api_uri,
+               get_api_authority_path(cluster.get_directory()).string());
+  }
   fmt::print("Client commands need --config or SYMBLOCK_CONFIG set to {}\n",
              get_client_file_path(cluster.get_directory()).string());
 }
 
 Json describe_local_cluster(LocalCluster& cluster, const ClusterStatus& status) {
   const LocalNodes agents = cluster.select_nodes(&LocalNode::is_agent);
+  const LocalNodes apis = cluster.select_nodes(&LocalNode::is_api);
   return {{"health", get_health_name(status.get_health())},
           {"risks", status.list_risks()},
           {"client_file", get_client_file_path(cluster.get_directory())},
-          {"nbd_uri", agents.empty() ? Json() : Json(agents.front()->nbd_uri)}};
+          {"nbd_uri", agents.empty() ? Json() : Json(agents.front()->nbd_uri)},
+          {"api_uri", apis.empty() ? Json() : Json(apis.front()->api_uri)}};
 }
 
 LocalCluster start_cluster(const fs::path& directory, const LocalSettings& settings, bool is_json) {
@@ -167,6 +175,7 @@ LocalCluster start_cluster(const fs::path& directory, const LocalSettings& setti
   try {
     require_success(save_client_config(make_client_file(cluster.get_config(), directory),
                                        get_client_file_path(directory)));
+    require_success(save_api_authority(cluster.get_config(), directory));
     status = start.wait_for_redundancy(start.start_nodes());
   } catch (const std::exception&) {
     start.roll_back();

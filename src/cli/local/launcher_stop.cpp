@@ -18,7 +18,7 @@ namespace {
 // etcd member for the quorum. One that cannot start matters only if destage then stalls.
 void restart_for_destage(LocalCluster& cluster, const LocalNodes& stopped_nodes) {
   for (LocalNode* node : stopped_nodes) {
-    if (node->is_agent()) continue;
+    if (node->is_stateless()) continue;
     print_message(fmt::format("Starting {} for the destage", node->name));
     try {
       cluster.spawn_nodes({node}, false);
@@ -52,7 +52,7 @@ void destage_local_cluster(LocalCluster& cluster) {
   } catch (const CommandError& error) {
     std::string message = fmt::format("cannot destage: {}", error.what());
     for (const LocalNode* node : cluster.collect_stopped_nodes()) {
-      if (node->is_agent()) continue;
+      if (node->is_stateless()) continue;
       message += fmt::format("\n{} is not running:{}", node->name, node->process.read_log_tail());
     }
     throw GuardError(
@@ -70,7 +70,7 @@ void stop_local_cluster(const std::filesystem::path& directory, bool accept_data
   LocalCluster cluster(directory);
   if (!accept_data_loss) {
     if (!cluster.select_nodes(&LocalNode::has_cache).empty()) destage_local_cluster(cluster);
-    stop_nodes(cluster.select_nodes(&LocalNode::is_agent), SIGTERM);
+    stop_nodes(cluster.select_nodes(&LocalNode::is_stateless), SIGTERM);
     // Without etcd the map is final, so no node evicts another one that exits before it. SIGKILL
     // is safe for etcd, and skips the transfer of leadership to members that are exiting too.
     stop_nodes(cluster.select_nodes(&LocalNode::is_etcd), SIGKILL);

@@ -109,7 +109,7 @@ void LocalNode::require_running() const {
 }
 
 bool LocalNode::has_joined(const ClusterStatus& status) const {
-  if (is_agent()) return true;
+  if (is_stateless()) return true;
   if (is_etcd()) {
     return std::ranges::any_of(summarize_etcd_members(status), [this](const auto& member) {
       return member.name == name && member.state == EtcdMemberState::kUp;
@@ -157,6 +157,11 @@ LocalCluster::LocalCluster(std::filesystem::path directory)
                      agent.nbd.endpoint);
     set_metrics_endpoint(nodes_.back(), agent.metrics_endpoint);
     nodes_.back().vhost_user_directory = directory_ / "run" / agent.name;
+  }
+  if (const std::optional<Endpoint>& endpoint = config_.api_endpoint) {
+    LocalNode& node = nodes_.emplace_back(make_local_node(directory_, "api", "api"));
+    node.api_uri = "https://" + format_endpoint_text(*endpoint);
+    if (endpoint->host == kLoopbackAddress) node.ports.push_back(endpoint->port);
   }
   for (const LocalNode& node : nodes_) {
     check_not_in_other_cluster(directory_, node.data_directory, "data_dir of " + node.name);
@@ -207,6 +212,9 @@ void LocalCluster::write_node_list() const {
     if (!node.nvme_endpoint.empty()) entry["nvme_endpoint"] = node.nvme_endpoint;
     if (node.is_agent()) entry["vhost_user_directory"] = node.vhost_user_directory;
     if (!node.metrics_uri.empty()) entry["metrics_uri"] = node.metrics_uri;
+    if (node.is_api()) {
+      entry.update({{"api_uri", node.api_uri}, {"ca_path", get_api_authority_path(directory_)}});
+    }
     if (!node.cache_path.empty()) {
       entry["cache_path"] = node.cache_path;
     } else if (!node.data_directory.empty()) {

@@ -33,9 +33,13 @@ struct LocalNode {
   std::string nvme_endpoint;
   std::filesystem::path vhost_user_directory;
   std::string metrics_uri;
+  std::string api_uri;
 
   [[nodiscard]] bool is_etcd() const { return role == "etcd"; }
   [[nodiscard]] bool is_agent() const { return role == "agent"; }
+  [[nodiscard]] bool is_api() const { return role == "api"; }
+  // Whether it is only a client of the other nodes.
+  [[nodiscard]] bool is_stateless() const { return is_agent() || is_api(); }
   [[nodiscard]] bool has_cache_file() const { return std::filesystem::exists(cache_path); }
   // A running controller keeps a cache whose file was deleted, as by systemd-logind at a logout.
   // A stopped one may have a cache image.
@@ -44,7 +48,8 @@ struct LocalNode {
   // log, if its process has exited.
   [[nodiscard]] bool is_listening() const;
   void require_running() const;
-  // Whether the map has admitted the node's process, or the etcd member is up. True for agents.
+  // Whether the map has admitted the node's process, or the etcd member is up. True if it is
+  // stateless.
   [[nodiscard]] bool has_joined(const ClusterStatus& status) const;
 };
 

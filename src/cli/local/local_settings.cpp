@@ -126,6 +126,7 @@ ClusterConfig make_local_config(const LocalSettings& settings,
   }
   config.agents.push_back({"agent", make_nbd_config(choose_thread_count(4, 8)),
                            Endpoint{kLoopbackAddress, allocate_ports(1)}});
+  config.api_endpoint = {kLoopbackAddress, allocate_ports(1)};
   require_success<UsageError>(validate_cluster_config(config));
   return config;
 }

@@ -1,0 +1,5 @@
+find_package(CURL REQUIRED)
+find_package(OpenSSL REQUIRED)
+add_symblock_library(http symblock_management CURL::libcurl OpenSSL::SSL)
+# Only this source includes Boost.Beast, which takes most of the time to compile.
+set_source_files_properties(https_server.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)

@@ -199,6 +199,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Three quarters of the sessions are open. See 'symblock session list'."
+      - alert: SymblockScheduleBehind
+        expr: max by (cluster, state) (symblock_cluster_schedules{state=~"behind|incomplete"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Snapshot schedules are {{ $labels.state }}. See 'symblock schedule list'."
+      - alert: SymblockRollbackUnfinished
+        expr: max by (cluster) (symblock_cluster_rollback_volumes) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Volumes are still closed for a rollback. See 'symblock status'."
       - alert: SymblockShardSaturated
         expr: max by (cluster, node) (rate(symblock_shard_busy_seconds_total[5m])) > 0.9
         for: 10m

@@ -138,9 +138,9 @@ enum class AdminOperation : uint8_t {
   // the discarded contents.
   kBeginRollback = 104,
   kFinishRollback = 105,  // ids of volumes, and rollback_version. names are for the audit log.
-  // name, schedule, and names and ids of volumes, as for kDeleteVolumes.
+  // name, schedule, and names and ids of the volumes to add, as for kDeleteVolumes.
   kCreateSchedule = 106,  // creation_time.
-  kSetSchedule = 107,     // Without names, it keeps its volumes.
+  kSetSchedule = 107,
   kDeleteSchedule = 108,  // Only name.
 
   // name (VOLUME@NAME, which is durable), names, and optionally ids, as for kFlushSnapshots. All or
@@ -167,6 +167,7 @@ struct ScheduleOptions {
   std::optional<uint32_t> interval_seconds;
   std::optional<uint32_t> keep_count;
   std::optional<FullPoolAction> full_pool_action;
+  std::vector<std::string> removed_names;  // Of volumes.
 };
 
 struct AdminRequest {

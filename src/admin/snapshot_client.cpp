@@ -6,6 +6,7 @@
 #include "admin/admin_client.hpp"
 #include "admin/admin_operations.hpp"
 #include "base/serialization.hpp"
+#include "base/wall_clock.hpp"
 #include "map/map_check.hpp"
 #include "map/snapshot_table.hpp"
 #include "map/snapshot_transitions.hpp"
@@ -19,6 +20,8 @@ constexpr Duration kSnapshotRequestTimeout = kSnapshotCreationTimeout + kAdminTi
 // The rest of a host's frame is for the envelope.
 constexpr size_t kMaxHostSnapshotRequestSize = kMaxHostControlBodySize - 32;
 
+}  // namespace
+
 AdminRequest make_snapshot_request(AdminOperation operation,
                                    std::span<const VolumeSnapshot> snapshots) {
   AdminRequest request{.operation = operation};
@@ -28,8 +31,6 @@ AdminRequest make_snapshot_request(AdminOperation operation,
   }
   return request;
 }
-
-}  // namespace
 
 Result<MapPointer> SnapshotClient::fetch_map() {
   return send_request_({.operation = AdminOperation::kFetchMap}, kAdminTimeout)
@@ -55,10 +56,9 @@ Result<void> SnapshotClient::create_snapshots(const std::vector<std::string>& na
   }
   // The creation has a long timeout, so check first that the cluster answers.
   Result<void> result = fetch_map().and_then([&](const MapPointer& /*map*/) {
-    const Duration now = std::chrono::system_clock::now().time_since_epoch();
     return send_change({.operation = AdminOperation::kCreateSnapshots,
                         .names = names,
-                        .creation_time = static_cast<uint64_t>(now.count())},
+                        .creation_time = read_wall_clock()},
                        kSnapshotRequestTimeout);
   });
   if (!result || !awaits_durability) return result;

@@ -11,6 +11,10 @@
 
 namespace symblock {
 
+// Sets the request's names and ids.
+AdminRequest make_snapshot_request(AdminOperation operation,
+                                   std::span<const VolumeSnapshot> snapshots);
+
 class SnapshotClient {
  public:
   // `store` has the map of each reply. `host_name` is empty for an administrator.

@@ -20,6 +20,8 @@ void add_etcd_commands(CLI::App& root, CommandOptions& client);
 void add_status_command(CLI::App& root, CommandOptions& client);
 void add_volume_commands(CLI::App& root, CommandOptions& client);
 void add_snapshot_commands(CLI::App& root, CommandOptions& client);
+void add_schedule_commands(CLI::App& root, CommandOptions& client);
+void add_rollback_commands(CLI::App& noun, CommandOptions& client);
 void add_host_commands(CLI::App& root, CommandOptions& client);
 void add_administrator_commands(CLI::App& root, CommandOptions& client);
 void add_session_commands(CLI::App& root, CommandOptions& client);

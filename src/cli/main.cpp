@@ -28,6 +28,7 @@ void add_commands(CLI::App& root, CommandOptions& client, char** arguments) {
   add_top_command(root, client);
   add_volume_commands(root, client);
   add_snapshot_commands(root, client);
+  add_schedule_commands(root, client);
   add_host_commands(root, client);
   add_administrator_commands(root, client);
   add_session_commands(root, client);

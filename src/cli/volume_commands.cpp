@@ -155,6 +155,7 @@ void add_volume_commands(CLI::App& root, CommandOptions& client) {
   add_set_command(noun, client);
   add_resize_command(noun, client);
   add_rename_command(noun, client);
+  add_rollback_commands(noun, client);
   add_delete_command(noun, client);
   add_attachment_commands(noun, client);
   add_locate_command(noun, client);

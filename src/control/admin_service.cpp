@@ -10,6 +10,7 @@
 #include "control/node_selection.hpp"
 #include "control/snapshot_outcome.hpp"
 #include "map/administrators.hpp"
+#include "map/cut_transitions.hpp"
 #include "map/data_loss.hpp"
 
 namespace symblock {
@@ -317,6 +318,10 @@ void AdminService::propose_requests() {
       has_executed = true;
     }
     if (!has_executed) return make_error(EALREADY, "no admin request is waiting");
+    if (editor.get_map().snapshots != editor.get_predecessor().snapshots &&
+        context_.cut_limiter.allows_cut(context_.get_running_time())) {
+      begin_cut(editor);
+    }
     return {};
   };
   context_.proposer.propose(transition, Urgency::kImmediate, [this](const Result<void>&) {
@@ -368,7 +373,8 @@ std::optional<AdminReply> AdminService::find_outcome(PendingRequest& request) {
     return find_policy_outcome(map, request.envelope.request);
   }
   if ((operation == AdminOperation::kCreateSnapshots ||
-       operation == AdminOperation::kFlushSnapshots) &&
+       operation == AdminOperation::kFlushSnapshots ||
+       operation == AdminOperation::kBeginRollback) &&
       receipt->error.code == 0 && !request.envelope.request.returns_at_commit) {
     if (std::exchange(request.checked_version, map.version) == map.version) return std::nullopt;
     return find_snapshot_outcome(map, request.envelope.request, *receipt);

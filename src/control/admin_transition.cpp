@@ -5,10 +5,10 @@
 #include <set>
 
 #include "admin/admin_operations.hpp"
+#include "control/schedule_requests.hpp"
 #include "map/administrators.hpp"
 #include "map/catalog_transitions.hpp"
 #include "map/clone_transitions.hpp"
-#include "map/cut_transitions.hpp"
 #include "map/drain_transitions.hpp"
 #include "map/loss_transitions.hpp"
 #include "map/mark_transitions.hpp"
@@ -18,6 +18,7 @@
 #include "map/pool_placement.hpp"
 #include "map/shutdown_transitions.hpp"
 #include "map/snapshot_transitions.hpp"
+#include "map/volume_rollback.hpp"
 #include "map/volume_seals.hpp"
 
 namespace symblock {
@@ -110,6 +111,7 @@ Result<void> check_request_current(const ClusterMap& map, const AdminEnvelope& e
     return check_volume_ids(map, request);
   }
   switch (request.operation) {
+    case AdminOperation::kSetSchedule:
     case AdminOperation::kAcceptLoss:
       return check_volume_ids(map, request);
     case AdminOperation::kSetVolumePolicy:
@@ -190,10 +192,7 @@ Result<void> execute_snapshot_operation(MapEditor& editor, const AdminRequest& r
   switch (request.operation) {
     case AdminOperation::kCreateSnapshots:
       return create_snapshots(editor, request.host_name, request.names, request.creation_time)
-          .map([&](SnapshotId id) {
-            first_id = id;
-            begin_cut(editor);
-          });
+          .map([&](SnapshotId id) { first_id = id; });
     case AdminOperation::kFlushSnapshots:
       return flush_snapshots(editor, request.host_name, request.names, request.ids);
     case AdminOperation::kDeleteSnapshots:
@@ -305,6 +304,16 @@ Result<void> execute_operation(MapEditor& editor, const AdminEnvelope& envelope,
       return set_volume_limits(editor, request.names, request.limits);
     case AdminOperation::kAcceptLoss:
       return accept_loss(editor, request.names, envelope.base_version);
+    case AdminOperation::kBeginRollback:
+      return begin_rollback(editor, {request.names, request.ids, envelope.base_version,
+                                     request.detaches_clients, request.creation_time})
+          .map(set_first_id);
+    case AdminOperation::kFinishRollback:
+      return finish_rollback(editor, request.ids, request.rollback_version);
+    case AdminOperation::kCreateSchedule:
+    case AdminOperation::kSetSchedule:
+    case AdminOperation::kDeleteSchedule:
+      return execute_schedule_request(editor, envelope);
     case AdminOperation::kStopCluster:
       stop_cluster(editor);
       return {};

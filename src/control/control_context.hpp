@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "control/control_loop.hpp"
+#include "control/cut_limiter.hpp"
 #include "control/map_proposer.hpp"
 #include "control/open_volume_table.hpp"
 #include "wire/messenger.hpp"
@@ -73,6 +74,7 @@ class ControlContext {
   Messenger messenger;
   MapProposer proposer;
   OpenVolumeTable open_volumes;
+  CutLimiter cut_limiter;  // Written by SnapshotPlanner.
 
  private:
   struct ShardProgress {

@@ -14,6 +14,7 @@
 #include "control/peer_monitor.hpp"
 #include "control/peer_reads.hpp"
 #include "control/report_forwarder.hpp"
+#include "control/schedule_planner.hpp"
 #include "control/slow_node_monitor.hpp"
 #include "control/snapshot_planner.hpp"
 #include "map/map_check.hpp"
@@ -93,6 +94,7 @@ class ControlLoop::Implementation final : private MessageHandler {
     maintainer_.handle_tick();
     marks_.handle_tick();
     snapshot_planner_.handle_tick();
+    schedule_planner_.handle_tick();
     admin_service_.handle_tick();
     save_map();
   }
@@ -229,6 +231,7 @@ class ControlLoop::Implementation final : private MessageHandler {
     maintainer_.handle_map(previous);
     marks_.handle_map(previous);
     snapshot_planner_.handle_map(previous);
+    schedule_planner_.handle_map(previous);
     context_.open_volumes.handle_map(*context_.get_map(), previous, context_.get_running_time());
     if (is_running()) update_admission();
   }
@@ -243,6 +246,7 @@ class ControlLoop::Implementation final : private MessageHandler {
   MarkMaintainer marks_{context_, collector_};
   PeerMonitor monitor_{context_, maintainer_, recorder_};
   SnapshotPlanner snapshot_planner_{context_, collector_};
+  SchedulePlanner schedule_planner_{context_, collector_};
   DiskWatchdog disk_watchdog_{context_, collector_, maintainer_, recorder_};
   SlowNodeMonitor slow_monitor_{context_};
   ShutdownDestage destage_{context_};

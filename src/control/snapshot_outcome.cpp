@@ -49,9 +49,9 @@ std::optional<AdminReply> find_flush_outcome(const ClusterMap& map, const AdminR
 
 std::optional<AdminReply> find_snapshot_outcome(const ClusterMap& map, const AdminRequest& request,
                                                 const Receipt& receipt) {
-  return request.operation == AdminOperation::kCreateSnapshots
-             ? find_creation_outcome(map, request, receipt.first_id)
-             : find_flush_outcome(map, request, receipt.version);
+  return request.operation == AdminOperation::kFlushSnapshots
+             ? find_flush_outcome(map, request, receipt.version)
+             : find_creation_outcome(map, request, receipt.first_id);
 }
 
 }  // namespace symblock

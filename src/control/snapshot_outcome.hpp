@@ -7,8 +7,8 @@
 
 namespace symblock {
 
-// `request` is a kCreateSnapshots or a kFlushSnapshots, whose transition has succeeded with
-// `receipt`. Returns nothing while it is in progress.
+// `request` is a kCreateSnapshots, a kFlushSnapshots or a kBeginRollback, whose transition has
+// succeeded with `receipt`. Returns nothing while it is in progress.
 std::optional<AdminReply> find_snapshot_outcome(const ClusterMap& map, const AdminRequest& request,
                                                 const Receipt& receipt);
 

@@ -48,7 +48,10 @@ void SnapshotPlanner::read_snapshots() {
     prepare_version_ = snapshot.prepare_version;
     cut_.awaited_version = std::max(snapshot.prepare_version, snapshot.cut_version);
   }
-  if (prepare_version_ != previous_prepare_version) cut_deadline_ = now + kCutTimeout;
+  if (prepare_version_ != previous_prepare_version) {
+    cut_deadline_ = now + kCutTimeout;
+    if (prepare_version_ != 0) context_.cut_limiter.record_cut(now);
+  }
   // A report of an older map version may be about an older snapshot.
   const MapVersion close_version = find_oldest_cached_version(map);
   if (std::exchange(oldest_cached_version_, close_version) != close_version) {
@@ -101,7 +104,9 @@ bool SnapshotPlanner::has_due_step() const {
   if (cut_.is_reached() || destage_.is_reached() || flush_.is_reached()) return true;
   if (creation_deadlines_.empty()) return false;
   return now >= creation_deadlines_.begin()->second ||
-         (prepare_version_ != 0 ? now >= cut_deadline_ : can_begin_cut(*context_.get_map()));
+         (prepare_version_ != 0
+              ? now >= cut_deadline_
+              : context_.cut_limiter.allows_cut(now) && can_begin_cut(*context_.get_map()));
 }
 
 // The editor's map may be newer than the one that this planner has read.
@@ -118,7 +123,8 @@ Result<void> SnapshotPlanner::take_due_steps(MapEditor& editor) const {
              now >= deadline->second;
     });
   }
-  if (has_advanced || now < cut_deadline_ || !abort_cut(editor, prepare_version_)) {
+  if ((has_advanced || now < cut_deadline_ || !abort_cut(editor, prepare_version_)) &&
+      context_.cut_limiter.allows_cut(now)) {
     begin_cut(editor);
   }
   if (editor.get_edit_count() == edit_count) return make_error(EALREADY, "no step is due");

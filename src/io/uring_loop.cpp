@@ -10,6 +10,7 @@
 #include <ctime>
 
 #include "base/files.hpp"
+#include "base/wall_clock.hpp"
 
 namespace symblock {
 namespace {
@@ -67,9 +68,7 @@ UringLoop::~UringLoop() { posted_tasks_.take_tasks(); }
 
 Timestamp UringLoop::get_time() const { return is_running_ ? batch_time_ : read_clock(); }
 
-uint64_t UringLoop::get_wall_time() const {
-  return Duration(std::chrono::system_clock::now().time_since_epoch()).count();
-}
+uint64_t UringLoop::get_wall_time() const { return read_wall_clock(); }
 
 std::unique_ptr<Registration> UringLoop::add_timer(Duration interval, Task task) {
   return timers_.add_timer(get_time(), interval, std::move(task));

@@ -9,6 +9,8 @@
 #include "management/description.hpp"
 #include "management/etcd_status.hpp"
 #include "management/redundancy_estimate.hpp"
+#include "management/rollback_operations.hpp"
+#include "management/schedule_operations.hpp"
 #include "map/drain_transitions.hpp"
 #include "map/failure_domains.hpp"
 #include "map/map_check.hpp"
@@ -283,6 +285,8 @@ RiskList find_risks(const ClusterStatus& status) {
   add_redundancy_risks(status, holders, risks);
   add_node_risks(status, risks);
   add_limit_risks(status, risks);
+  add_rollback_risks(*status.map, risks);
+  add_schedule_risks(*status.map, risks);
   add_etcd_risks(status, risks);
   for (const std::string& conflict : list_domain_conflicts(*status.map)) {
     risks.add_risk(

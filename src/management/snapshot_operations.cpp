@@ -1,10 +1,9 @@
 #include "management/snapshot_operations.hpp"
 
-#include <fmt/chrono.h>
-
 #include <set>
 
 #include "admin/snapshot_client.hpp"
+#include "base/wall_clock.hpp"
 #include "management/command_error.hpp"
 #include "management/interruption_marks.hpp"
 #include "management/volume_allocation.hpp"
@@ -24,16 +23,17 @@ Json describe_snapshot(const ClusterMap& map, const VolumeSnapshot& entry) {
   const auto& [volume, snapshot] = entry;
   const bool is_durable = is_snapshot_durable(map, volume->id, snapshot->cut_version);
   const char* state = is_durable ? "durable" : "cached";
-  const auto seconds = static_cast<std::time_t>(snapshot->creation_time / std::nano::den);
+  const Schedule* schedule = map.schedules->find_value(snapshot->schedule_id);
   return {{"name", entry.get_name()},
           {"volume", volume->name},
           {"snapshot", snapshot->name},
           {"state", is_closed(*snapshot) ? state : "creating"},
-          {"creation_time", fmt::format("{:%FT%TZ}", fmt::gmtime(seconds))},
+          {"creation_time", format_wall_time(snapshot->creation_time)},
           {"size_bytes", is_closed(*snapshot) ? Json(entry.get_size()) : Json()},
           {"cut_version", is_closed(*snapshot) ? Json(snapshot->cut_version) : Json()},
           {"clone_count", count_clones(map, volume->id, snapshot->cut_version)},
-          {"is_held", entry.is_held()}};
+          {"is_held", entry.is_held()},
+          {"schedule", schedule != nullptr ? Json(schedule->name) : Json()}};
 }
 
 }  // namespace
@@ -104,12 +104,13 @@ Json describe_snapshot_changes(ClusterConnection& connection, const std::string&
   }
   require_success(make_snapshot_client(connection).make_durable({&target, 1}));
   Json rows = Json::array();
-  for (const auto [offset, length] : require_success(
-           list_marked_ranges(connection, {.id = target.volume->id,
-                                           .size = target.get_size(),
-                                           .open_version = map->version,
-                                           .cut_version = target.get_cut_version(),
-                                           .base_cut_version = base.get_cut_version()}))) {
+  const auto lists = require_success(
+      list_marked_ranges(connection, {{.id = target.volume->id,
+                                       .size = target.get_size(),
+                                       .open_version = map->version,
+                                       .cut_version = target.get_cut_version(),
+                                       .base_cut_version = base.get_cut_version()}}));
+  for (const auto [offset, length] : lists.front()) {
     rows.push_back({{"offset", offset}, {"length", length}});
   }
   return rows;

@@ -11,7 +11,9 @@
 namespace symblock {
 namespace {
 
-constexpr uint64_t kQueryLength = 256 * uint64_t{kExtentSize};
+// A query ends at whichever limit it reaches first. Each begins with a listing of all shards.
+constexpr uint64_t kQueryLength = uint64_t{32} << 30;
+constexpr uint32_t kMaxQueryExtentCount = 1024;
 
 class AllocationScanner final : private CompletionHandler {
  public:
@@ -56,7 +58,9 @@ class AllocationScanner final : private CompletionHandler {
     for (uint64_t offset = 0; offset < volume.size;
          offset += request_.get_covered_length(), is_skipping = !is_skipping) {
       if (auto result = query_range(volume, offset, is_skipping); !result) return result;
-      for (size_t index = 0; index < bitmap_.size(); ++index) {
+      const size_t covered_size =
+          std::min(bitmap_.size(), request_.get_covered_length() / kBlockSize / 8 + 1);
+      for (size_t index = 0; index < covered_size; ++index) {
         for (auto bits = std::to_integer<unsigned>(bitmap_[index]); bits != 0; bits &= bits - 1) {
           if (!visit(offset + (index * 8 + std::countr_zero(bits)) * kBlockSize)) return {};
         }
@@ -67,15 +71,17 @@ class AllocationScanner final : private CompletionHandler {
 
   Result<void> query_range(const VolumeHandle& volume, uint64_t offset, bool is_skipping) {
     if (has_timeout_per_query_) deadline_ = reactor_.get_time() + kAdminTimeout;
-    bitmap_.assign(kQueryLength / kBlockSize / 8, std::byte{});
+    const uint64_t length =
+        std::min(is_skipping ? volume.size : kQueryLength, volume.size - offset);
+    bitmap_.assign(is_skipping ? 0 : length / kBlockSize / 8 + 1, std::byte{});
     error_.reset();
     request_ = {.type = RequestType::kQueryAllocation,
                 .volume = volume,
                 .offset = offset,
-                .length = std::min(is_skipping ? volume.size : kQueryLength, volume.size - offset),
+                .length = length,
                 .buffer = bitmap_.data(),
                 .handler = this,
-                .max_examined_extent_count = is_skipping ? 0 : UINT32_MAX};
+                .max_examined_extent_count = is_skipping ? 0 : kMaxQueryExtentCount};
     if (auto submitted = client_.submit(request_); !submitted) return submitted;
     while (!error_) {
       const Duration timeout = deadline_ - reactor_.get_time();
@@ -100,18 +106,16 @@ class AllocationScanner final : private CompletionHandler {
   Client client_;  // Destroyed before the request, which it may refer to.
 };
 
-// Returns the result of `scan`, which gets an AllocationScanner.
-auto run_scanner(ClusterConnection& connection, std::string_view command_name, const auto& scan) {
+}  // namespace
+
+Result<void> run_in_session(ClusterConnection& connection, std::string_view command_name,
+                            const std::function<Result<void>(SessionId)>& task) {
   const AdminRequest request{
       .operation = AdminOperation::kOpenSessions,
       .name = fmt::format("{}/{}", connection.get_config().host_name, command_name),
       .count = 1};
   const SessionId session_id = require_success(connection.send_request(request)).first_id;
-  auto result = [&] {
-    AllocationScanner scanner(connection, session_id);
-    return scan(scanner);
-  }();
-  // The session wrote nothing, so the outcome of its close does not matter.
+  Result<void> result = task(session_id);
   connection.wait_for_reply(
       connection.submit_request({.operation = AdminOperation::kCloseSessions, .ids = {session_id}},
                                 kAdminTimeout),
@@ -119,11 +123,10 @@ auto run_scanner(ClusterConnection& connection, std::string_view command_name, c
   return result;
 }
 
-}  // namespace
-
 Result<void> check_volumes_empty(ClusterConnection& connection,
                                  const std::vector<const Volume*>& volumes) {
-  return run_scanner(connection, "volume-delete", [&](AllocationScanner& scanner) -> Result<void> {
+  return run_in_session(connection, "volume-delete", [&](SessionId session_id) -> Result<void> {
+    AllocationScanner scanner(connection, session_id);
     for (const Volume* volume : volumes) {
       if (auto result = scanner.check_empty(*volume); !result) return result;
     }
@@ -131,10 +134,21 @@ Result<void> check_volumes_empty(ClusterConnection& connection,
   });
 }
 
-Result<std::vector<ByteRange>> list_marked_ranges(ClusterConnection& connection,
-                                                  const VolumeHandle& handle) {
-  return run_scanner(connection, "snapshot-diff",
-                     [&](AllocationScanner& scanner) { return scanner.list_ranges(handle); });
+Result<std::vector<std::vector<ByteRange>>> list_marked_ranges(
+    ClusterConnection& connection, const std::vector<VolumeHandle>& handles) {
+  std::vector<std::vector<ByteRange>> lists;
+  const auto list_ranges = [&](SessionId session_id) -> Result<void> {
+    AllocationScanner scanner(connection, session_id);
+    for (const VolumeHandle& handle : handles) {
+      auto ranges = scanner.list_ranges(handle);
+      if (!ranges) return tl::unexpected(ranges.error());
+      lists.push_back(*std::move(ranges));
+    }
+    return {};
+  };
+  return run_in_session(connection, "snapshot-diff", list_ranges).map([&] {
+    return std::move(lists);
+  });
 }
 
 }  // namespace symblock

@@ -1,7 +1,7 @@
 // Allocation queries of whole volumes and snapshots, through a session of their own.
 #pragma once
 
-#include "client/block_request.hpp"
+#include "client/range_copier.hpp"
 #include "management/cluster_connection.hpp"
 
 namespace symblock {
@@ -11,14 +11,13 @@ namespace symblock {
 Result<void> check_volumes_empty(ClusterConnection& connection,
                                  const std::vector<const Volume*>& volumes);
 
-struct ByteRange {
-  uint64_t offset = 0;
-  uint64_t length = 0;
-};
+// Returns, for each of `handles`, the ranges of the blocks that its query marks, ascending and not
+// adjacent. Each query has kAdminTimeout.
+Result<std::vector<std::vector<ByteRange>>> list_marked_ranges(
+    ClusterConnection& connection, const std::vector<VolumeHandle>& handles);
 
-// Returns the ranges of the blocks that a query of `handle` marks, ascending and not adjacent. Each
-// query has kAdminTimeout.
-Result<std::vector<ByteRange>> list_marked_ranges(ClusterConnection& connection,
-                                                  const VolumeHandle& handle);
+// Calls `task` with a new session. If the close of that fails, the session expires.
+Result<void> run_in_session(ClusterConnection& connection, std::string_view command_name,
+                            const std::function<Result<void>(SessionId)>& task);
 
 }  // namespace symblock

@@ -53,6 +53,7 @@ Json describe_volume(const Volume& volume, const HealthSummary& summary, VolumeU
                       {"throttled_percent", describe_throttling(volume, usage)},
                       {"dirty_mark", kMarkNames.at(static_cast<size_t>(volume.mark))},
                       {"has_lost_data", is_lost},
+                      {"is_rolling_back", volume.rollback_version != 0},
                       {"read_write_hosts", usage.read_write_hosts[volume.id]},
                       {"read_only_hosts", usage.read_only_hosts[volume.id]},
                       {"attached_hosts", usage.attached_hosts[volume.id]}};

@@ -238,7 +238,8 @@ Result<MapVersion> check_attachment(const ClusterMap& map, const Attachment& att
     if (other->export_name != attachment.export_name || !may_return_as(*other, host, volume.id))
       continue;
     if (is_opened_before_recovery(volume, get_open_version(*other))) {
-      return make_outdated_error(map, *other, "an accepted loss of the volume's data");
+      return make_outdated_error(map, *other,
+                                 "an accepted loss of the volume's data, or its rollback");
     }
     if (attachment.is_writable && is_opened_before_access(*other, host)) {
       return make_outdated_error(

@@ -390,7 +390,7 @@ struct Schedule {
   std::string name;
   std::vector<VolumeId> volume_ids;  // Ascending. May be empty, and may have deleted volumes.
   uint32_t interval_seconds = 0;
-  uint32_t keep_count = 0;  // The durable snapshots that each volume keeps.
+  uint32_t keep_count = 0;  // The snapshots that each volume keeps.
   FullPoolAction full_pool_action = FullPoolAction::kKeep;
   MapVersion change_version = 0;  // The map version of an administrator's last change.
   uint64_t creation_time = 0;     // As in Snapshot.

@@ -4,6 +4,7 @@
 #include "base/test_hooks.hpp"
 #include "map/data_loss.hpp"
 #include "map/interim_homes.hpp"
+#include "map/schedule_runs.hpp"
 #include "map/snapshot_table.hpp"
 #include "map/snapshot_transitions.hpp"
 
@@ -80,12 +81,16 @@ std::vector<const Snapshot*> list_cut_snapshots(const ClusterMap& map) {
   return snapshots;
 }
 
-bool can_begin_cut(const ClusterMap& map) {
+bool are_all_slices_served(const ClusterMap& map) {
   const auto is_offline = [](const Slice& slice) {
     return !has_complete_home(slice) || slice.is_recovering;
   };
+  return std::ranges::none_of(map.get_slices(), is_offline);
+}
+
+bool can_begin_cut(const ClusterMap& map) {
   return !std::ranges::all_of(std::views::values(*map.snapshots), is_closed) &&
-         list_cut_snapshots(map).empty() && std::ranges::none_of(map.get_slices(), is_offline);
+         list_cut_snapshots(map).empty() && are_all_slices_served(map);
 }
 
 void begin_cut(MapEditor& editor) {
@@ -108,6 +113,7 @@ bool advance_cut(MapEditor& editor, MapVersion reported_version) {
   edit_snapshots(editor, snapshots, [&](Snapshot& snapshot) {
     snapshot.state = is_cut ? SnapshotState::kCached : SnapshotState::kCut;
     (is_cut ? snapshot.close_version : snapshot.cut_version) = version;
+    if (is_cut) record_run(editor, snapshot);
   });
   return true;
 }

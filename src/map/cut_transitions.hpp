@@ -12,7 +12,9 @@ namespace symblock {
 // Returns the snapshots of the cut in progress, which differ only in names and volumes.
 std::vector<const Snapshot*> list_cut_snapshots(const ClusterMap& map);
 
-// Whether a request waits, no cut is in progress, and every slice has a home that can serve.
+// Whether every slice has a home that can take part in a cut.
+bool are_all_slices_served(const ClusterMap& map);
+// Whether a request waits, no cut is in progress, and are_all_slices_served holds.
 bool can_begin_cut(const ClusterMap& map);
 // If so, begins a cut of the requests that have waited longest.
 void begin_cut(MapEditor& editor);

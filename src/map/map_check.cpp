@@ -11,6 +11,7 @@
 #include "map/clone_parents.hpp"
 #include "map/interim_homes.hpp"
 #include "map/pool_placement.hpp"
+#include "map/schedule_transitions.hpp"
 #include "map/slice_transitions.hpp"
 #include "map/snapshot_table.hpp"
 #include "map/volume_limits.hpp"
@@ -203,6 +204,7 @@ Result<void> check_map_structure(const ClusterMap& map, const ClusterMap* checke
       (map.settings.next_node_id < checked_map->settings.next_node_id ||
        map.settings.next_volume_id < checked_map->settings.next_volume_id ||
        map.settings.next_snapshot_id < checked_map->settings.next_snapshot_id ||
+       map.settings.next_schedule_id < checked_map->settings.next_schedule_id ||
        map.settings.next_host_id < checked_map->settings.next_host_id)) {
     return make_error(EBADMSG, "map version {} would reuse IDs", map.version);
   }
@@ -225,6 +227,7 @@ Result<void> check_map_structure(const ClusterMap& map, const ClusterMap* checke
       return make_error(EBADMSG, "map version {} has two volumes of one name", map.version);
     }
   }
+  if (auto result = check_schedules(map, checked_map); !result) return result;
   const bool keeps_shards = checked_map != nullptr && has_shards_of(map, *checked_map);
   for (const size_t index : map.list_changed_bases(keeps_shards ? checked_map : nullptr)) {
     if (const char* defect = find_structure_defect(map, index)) {

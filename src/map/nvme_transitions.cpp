@@ -36,8 +36,10 @@ Result<void> check_nvme_identity(const NvmeIdentity& identity) {
 }
 
 bool needs_namespace_id(const ClusterMap& map, const Host& host, const Grant& grant) {
-  if (grant.namespace_id == 0) return true;
   const Volume* volume = map.find_volume(grant.volume_id);
+  // A new namespace would be a valid handle of a closed volume.
+  if (volume != nullptr && volume->rollback_version != 0) return false;
+  if (grant.namespace_id == 0) return true;
   return is_rule_enabled("map.replace_namespace_ids") &&
          grant.namespace_version < std::max({host.key_version, host.restriction_version,
                                              grant.is_writable ? grant.min_open_version : 0,

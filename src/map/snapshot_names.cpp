@@ -71,7 +71,9 @@ Result<VolumeSnapshot> get_readable_snapshot(const VolumeView& view, std::string
   if (!snapshots) return tl::unexpected(snapshots.error());
   const VolumeSnapshot& entry = snapshots->front();
   if (!is_closed(*entry.snapshot)) return make_error(EBUSY, "snapshot '{}' is being created", name);
-  return view.get_volume(entry.volume->name).map([&](const Volume* /*volume*/) { return entry; });
+  return view.get_unsealed_volume(entry.volume->name).map([&](const Volume* /*volume*/) {
+    return entry;
+  });
 }
 
 VolumeSnapshot find_snapshot(const ClusterMap& map, VolumeId volume_id, MapVersion cut_version) {

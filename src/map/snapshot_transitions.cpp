@@ -11,8 +11,6 @@
 namespace symblock {
 namespace {
 
-using RequestedNames = std::map<VolumeId, std::string_view>;
-
 Result<RequestedNames> resolve_requested_names(const VolumeView& view,
                                                std::span<const std::string> names) {
   if (names.empty()) return make_error(EINVAL, "the request names no snapshot");
@@ -34,6 +32,25 @@ Result<RequestedNames> resolve_requested_names(const VolumeView& view,
   }
   return requested_names;
 }
+
+Result<void> check_snapshots_detached(const ClusterMap& map,
+                                      std::span<const VolumeSnapshot> snapshots) {
+  std::map<VolumeId, const Attachment*> attachments;
+  for (const auto& [id, attachment] : *map.attachments) {
+    if (attachment.cut_version == 0 || is_interrupted(map, attachment)) continue;
+    attachments[make_snapshot_volume_id(attachment.volume_id, attachment.cut_version)] =
+        &attachment;
+  }
+  for (const VolumeSnapshot& entry : snapshots) {
+    const auto attachment = attachments.find(entry.get_snapshot_volume_id());
+    if (attachment == attachments.end()) continue;
+    return make_error(EBUSY, "snapshot '{}' is attached by {}", entry.get_name(),
+                      get_client_name(map, *attachment->second));
+  }
+  return {};
+}
+
+}  // namespace
 
 Result<void> check_new_snapshots(const ClusterMap& map, const RequestedNames& requested_names,
                                  size_t new_snapshot_count) {
@@ -74,25 +91,6 @@ Result<std::vector<VolumeSnapshot>> get_current_snapshots(const VolumeView& view
   return snapshots;
 }
 
-Result<void> check_snapshots_detached(const ClusterMap& map,
-                                      std::span<const VolumeSnapshot> snapshots) {
-  std::map<VolumeId, const Attachment*> attachments;
-  for (const auto& [id, attachment] : *map.attachments) {
-    if (attachment.cut_version == 0 || is_interrupted(map, attachment)) continue;
-    attachments[make_snapshot_volume_id(attachment.volume_id, attachment.cut_version)] =
-        &attachment;
-  }
-  for (const VolumeSnapshot& entry : snapshots) {
-    const auto attachment = attachments.find(entry.get_snapshot_volume_id());
-    if (attachment == attachments.end()) continue;
-    return make_error(EBUSY, "snapshot '{}' is attached by {}", entry.get_name(),
-                      get_client_name(map, *attachment->second));
-  }
-  return {};
-}
-
-}  // namespace
-
 Result<void> check_snapshot_released(const VolumeSnapshot& entry) {
   if (!entry.is_held()) return {};
   return make_error(ETXTBSY, "snapshot '{0}' is held; see 'symblock snapshot release {0}'",
@@ -104,23 +102,29 @@ Result<SnapshotId> create_snapshots(MapEditor& editor, std::string_view host_nam
   const ClusterMap& map = editor.get_map();
   const auto requested_names = resolve_requested_names(VolumeView(map, host_name), names);
   if (!requested_names) return tl::unexpected(requested_names.error());
+  const auto new_names = std::views::values(*requested_names);
+  return check_new_snapshots(map, *requested_names,
+                             std::set(new_names.begin(), new_names.end()).size())
+      .map([&] { return add_waiting_snapshots(editor, *requested_names, creation_time); });
+}
+
+SnapshotId add_waiting_snapshots(MapEditor& editor, const RequestedNames& requested_names,
+                                 uint64_t creation_time) {
   std::map<std::string_view, std::vector<VolumeId>> volume_ids;
-  for (const auto& [volume_id, name] : *requested_names) volume_ids[name].push_back(volume_id);
-  return check_new_snapshots(map, *requested_names, volume_ids.size()).map([&] {
-    const SnapshotId first_id = map.settings.next_snapshot_id;
-    std::vector<Snapshot> snapshots;
-    snapshots.reserve(volume_ids.size());
-    for (auto& [name, ids] : volume_ids) {
-      snapshots.push_back({.id = editor.edit_settings().next_snapshot_id++,
-                           .name = std::string(name),
-                           .creation_time = creation_time,
-                           .prepare_version = map.version,
-                           .volume_ids = std::move(ids),
-                           .first_id = first_id});
-    }
-    editor.replace_snapshots(snapshots);
-    return first_id;
-  });
+  for (const auto& [volume_id, name] : requested_names) volume_ids[name].push_back(volume_id);
+  const SnapshotId first_id = editor.get_map().settings.next_snapshot_id;
+  std::vector<Snapshot> snapshots;
+  snapshots.reserve(volume_ids.size());
+  for (auto& [name, ids] : volume_ids) {
+    snapshots.push_back({.id = editor.edit_settings().next_snapshot_id++,
+                         .name = std::string(name),
+                         .creation_time = creation_time,
+                         .prepare_version = editor.get_map().version,
+                         .volume_ids = std::move(ids),
+                         .first_id = first_id});
+  }
+  editor.replace_snapshots(snapshots);
+  return first_id;
 }
 
 Result<void> flush_snapshots(MapEditor& editor, std::string_view host_name,
@@ -150,6 +154,11 @@ Result<void> delete_snapshots(MapEditor& editor, std::span<const std::string> na
   std::set<std::pair<SnapshotId, VolumeId>> keys;
   for (const VolumeSnapshot& entry : *snapshots) {
     if (auto result = check_snapshot_released(entry); !result) return result;
+    if (entry.volume->rollback_version != 0 &&
+        entry.volume->rollback_cut_version == entry.get_cut_version()) {
+      return make_error(ETXTBSY, "snapshot '{}' is the target of an unfinished rollback",
+                        entry.get_name());
+    }
     keys.emplace(entry.snapshot->id, entry.volume->id);
   }
   if (!allows_attached) {

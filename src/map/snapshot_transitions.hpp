@@ -2,6 +2,7 @@
 // are VOLUME@NAME. Element i of `ids`, if it exists, is the ID that snapshot i must still have.
 #pragma once
 
+#include <map>
 #include <span>
 #include <string>
 #include <string_view>
@@ -11,6 +12,19 @@
 #include "map/snapshot_table.hpp"
 
 namespace symblock {
+
+// Also fails, with ECANCELED, if a name has passed to another snapshot.
+Result<std::vector<VolumeSnapshot>> get_current_snapshots(const VolumeView& view,
+                                                          std::span<const std::string> names,
+                                                          std::span<const SnapshotId> ids);
+
+// The name of each volume's new snapshot.
+using RequestedNames = std::map<VolumeId, std::string_view>;
+// The two steps of create_snapshots that follow the checks of the volumes.
+Result<void> check_new_snapshots(const ClusterMap& map, const RequestedNames& requested_names,
+                                 size_t new_snapshot_count);
+SnapshotId add_waiting_snapshots(MapEditor& editor, const RequestedNames& requested_names,
+                                 uint64_t creation_time);
 
 // Adds snapshots that wait for their cut (map/cut_transitions.hpp), and returns their first_id. An
 // empty `host_name` stands for an administrator.
@@ -23,7 +37,8 @@ Result<void> flush_snapshots(MapEditor& editor, std::string_view host_name,
 
 // Fails with ETXTBSY if the snapshot is held.
 Result<void> check_snapshot_released(const VolumeSnapshot& entry);
-// Fails if one is held, and with EBUSY if one has an NBD connection and `allows_attached` is false.
+// Fails if one is held or the target of a rollback, and with EBUSY if one has an NBD connection and
+// `allows_attached` is false.
 Result<void> delete_snapshots(MapEditor& editor, std::span<const std::string> names,
                               std::span<const SnapshotId> ids, bool allows_attached);
 

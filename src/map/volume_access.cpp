@@ -13,6 +13,12 @@ uint64_t compute_provisioned_bytes(const ClusterMap& map) {
 }
 
 Result<const Volume*> VolumeView::get_volume(std::string_view name) const {
+  Result<const Volume*> volume = get_unsealed_volume(name);
+  if (!volume || (*volume)->rollback_version == 0) return volume;
+  return make_error(EBUSY, "volume '{}' is closed for a rollback; see 'symblock status'", name);
+}
+
+Result<const Volume*> VolumeView::get_unsealed_volume(std::string_view name) const {
   Result<const Volume*> volume = get_listed_volume(name);
   if (!volume || (*volume)->seal_version == 0) return volume;
   return make_error(EBUSY, "volume '{}' is being deleted", name);

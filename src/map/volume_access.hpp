@@ -55,7 +55,9 @@ class VolumeView {
 
   // The error does not tell a host whether the volume exists.
   [[nodiscard]] Result<const Volume*> get_listed_volume(std::string_view name) const;
-  // For opening the volume: also fails, with EBUSY, while it is sealed.
+  // For opening its snapshots: also fails, with EBUSY, while it is sealed.
+  [[nodiscard]] Result<const Volume*> get_unsealed_volume(std::string_view name) const;
+  // For opening the volume: also fails, with EBUSY, during a rollback.
   [[nodiscard]] Result<const Volume*> get_volume(std::string_view name) const;
   [[nodiscard]] std::vector<const Volume*> list_volumes() const;
 

@@ -3,9 +3,11 @@
 #include <limits>
 #include <map>
 
+#include "base/wall_clock.hpp"
 #include "map/drain_transitions.hpp"
 #include "map/map_health.hpp"
 #include "map/pool_space.hpp"
+#include "map/schedule_runs.hpp"
 #include "map/volume_access.hpp"
 
 namespace symblock {
@@ -149,6 +151,25 @@ class FamilyBuilder {
 
 const char* get_role_name(NodeRole role) { return role == NodeRole::kPool ? "pool" : "controller"; }
 
+void add_backup_metrics(FamilyBuilder& builder, const ClusterMap& map) {
+  const uint64_t time = read_wall_clock();
+  std::map<std::string, size_t> counts{
+      {"all", map.schedules->size()}, {"behind", 0}, {"incomplete", 0}};
+  for (const auto& [id, schedule] : *map.schedules) {
+    counts["behind"] += is_schedule_behind(map, schedule, time) ? 1 : 0;
+    counts["incomplete"] += schedule.skipped_volume_count != 0 ? 1 : 0;
+  }
+  for (const auto& [state, count] : counts) {
+    builder.add_value("cluster_schedules", "Snapshot schedules by state. States overlap.", count,
+                      {{"state", state}});
+  }
+  builder.add_value(
+      "cluster_rollback_volumes", "Volumes that are closed for a rollback.",
+      std::ranges::count_if(std::views::values(*map.volumes), [](const Volume& volume) {
+        return volume.rollback_version != 0 && !volume.is_deleted();
+      }));
+}
+
 void add_cluster_metrics(FamilyBuilder& builder, const ClusterMap& map) {
   const HealthSummary summary = summarize_health(map);
   builder.add_value("cluster_health", "0 is ok, 1 degraded and 2 offline.", summary.health);
@@ -165,6 +186,7 @@ void add_cluster_metrics(FamilyBuilder& builder, const ClusterMap& map) {
       "cluster_blocked_rebuild_bytes", "The space that the pool's rebuilds lack.",
       summary.pool_degraded_count == 0 ? 0 : SpaceForecast(map).count_blocked_bytes());
   builder.add_value("cluster_sessions", "Open host sessions.", map.sessions->size());
+  add_backup_metrics(builder, map);
   for (const auto& [state, count] :
        {std::pair("all", summary.slice_count), std::pair("syncing", summary.syncing_count),
         std::pair("unmirrored", summary.unmirrored_count),

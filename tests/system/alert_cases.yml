@@ -498,3 +498,27 @@ tests:
           - exp_labels: {cluster: c, node: h, severity: critical}
             exp_annotations:
               summary: "NBD requests through h fail."
+
+  - interval: 1m
+    input_series:
+      - series: symblock_cluster_schedules{cluster="c",node="a",state="all"}
+        values: 2x30
+      - series: symblock_cluster_schedules{cluster="c",node="a",state="behind"}
+        values: 0x4 1x30
+      - series: symblock_cluster_rollback_volumes{cluster="c",node="a"}
+        values: 1x30
+    alert_rule_test:
+      - {alertname: SymblockScheduleBehind, eval_time: 8m}
+      - alertname: SymblockScheduleBehind
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {cluster: c, state: behind, severity: warning}
+            exp_annotations:
+              summary: "Snapshot schedules are behind. See 'symblock schedule list'."
+      - {alertname: SymblockRollbackUnfinished, eval_time: 11m}
+      - alertname: SymblockRollbackUnfinished
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {cluster: c, severity: warning}
+            exp_annotations:
+              summary: "Volumes are still closed for a rollback. See 'symblock status'."

@@ -35,7 +35,14 @@ COMMAND_LINES = """
     volume clone disk@first clone
     snapshot hold disk@first
     snapshot release disk@first
+    volume rollback disk@first --accept-data-loss
+    volume reopen disk
     snapshot delete disk@first disk@second
+    volume create scheduled --size 1M
+    schedule create hourly scheduled --every 1h --keep 2
+    schedule set hourly --keep 3
+    schedule list
+    schedule delete hourly
     host create web --output {output}/web.toml --nqn nqn.web
     host secrets web
     host list

@@ -281,6 +281,13 @@ bool Intent::take_step() {
   }
 }
 
+// Ends a write whose payload is stored, but not its intent, as at a takeover. Its host repeats it.
+bool Intent::repeat_request() {
+  home_.shard.router.finish_request(*take_request(), IoStatus::kRetry);
+  enter_phase(Phase::kUnlockingParts);
+  return true;
+}
+
 bool Intent::store_payload() {
   const IntentId& id = value_.id;
   if (!is_rule_enabled("store_payload")) position_ = get_payload_size();
@@ -294,14 +301,19 @@ bool Intent::store_payload() {
     if (is_rule_enabled("gate_intents") && !home_.shard.cut_gate.try_pass(home_, *request_)) {
       return false;
     }
-    // Since a cut, its overwrites allocate. It ends as at a takeover, and its host repeats it.
+    // Since a cut, its overwrites allocate.
     if (!space_.overwrite_extents.empty() &&
         has_cut_after(home_.shard.cache.get_cuts(id.volume_id), id.map_version) &&
         is_rule_enabled("repeat_intent_after_cut")) {
       record_probe("controller.intent_undone_at_cut");
-      home_.shard.router.finish_request(*take_request(), IoStatus::kRetry);
-      enter_phase(Phase::kUnlockingParts);
-      return true;
+      return repeat_request();
+    }
+    // Its record could follow the rollback's cut, and then no copy would restore its blocks.
+    if (const Volume* volume = home_.shard.get_map().find_volume(id.volume_id);
+        volume != nullptr && request_->header.open_version < volume->rollback_version &&
+        is_rule_enabled("undo_intent_at_rollback")) {
+      record_probe("controller.intent_undone_at_rollback");
+      return repeat_request();
     }
     const RecordHeader header{.volume_id = id.volume_id,
                               .first_block = make_auxiliary_block(id.anchor_block, kIntentIndex),

@@ -117,6 +117,7 @@ class Intent {
   // Each returns whether it made progress.
   bool take_step();
   bool await_confirmation();
+  bool repeat_request();
   bool store_payload();
   bool run_parts(PartOperation operation, uint32_t length, Phase next_phase);
   bool await_first_unlock();

@@ -87,6 +87,19 @@ void SimulatedCluster::read_back(const SnapshotHandle& snapshot) {
   wait_for_requests();
 }
 
+std::vector<SnapshotHandle> SimulatedCluster::list_scheduled_snapshots() const {
+  std::vector<SnapshotHandle> handles;
+  const MapPointer map = get_map();
+  for (const auto& [id, snapshot] : *map->snapshots) {
+    if (snapshot.schedule_id == 0 || !is_closed(snapshot)) continue;
+    for (const VolumeId volume_id : snapshot.volume_ids) {
+      handles.push_back({*map->find_volume(volume_id), snapshot.name, id, snapshot.cut_version,
+                         checker_.get_scheduled_history_id(id)});
+    }
+  }
+  return handles;
+}
+
 void SimulatedCluster::wait_for_snapshot_space() {
   poll_until("the pool has no block that only a snapshot needs", [&] {
     return std::ranges::all_of(nodes_, [](const SimulatedNode& node) {

@@ -13,6 +13,7 @@
 #include "map/map_check.hpp"
 #include "map/map_health.hpp"
 #include "map/pool_placement.hpp"
+#include "map/snapshot_names.hpp"
 #include "map/snapshot_table.hpp"
 
 namespace symblock::simulation {
@@ -111,6 +112,10 @@ void PromiseChecker::add_map(const MapPointer& map) {
   if (map->version == 1) return;
   const ClusterMap& previous = *maps_[map->version - 2];
   check_removed_snapshots(previous, *map);
+  if (previous.snapshots != map->snapshots) {
+    record_scheduled_snapshots(previous, *map);
+    schedule_checker_.check_runs(previous, *map);
+  }
   if (previous.volumes == map->volumes) return;
   for (const auto& [id, volume] : *map->volumes) {
     if (!volume.ancestors.empty() && !clone_ancestors_.contains(id)) record_clone(volume);
@@ -121,16 +126,89 @@ void PromiseChecker::add_map(const MapPointer& map) {
         has_unaccepted_loss(previous, volume)) {
       record_accepted_loss(previous, volume);
     }
+    if (successor != nullptr) record_rollback_step(volume, *successor);
   }
 }
 
-// Without a deletion, only a loss of caches removes a closed snapshot, and none that is durable.
+// The creation lasts from the version that adds the snapshot to the one that closes or removes it.
+void PromiseChecker::record_scheduled_snapshots(const ClusterMap& previous, const ClusterMap& map) {
+  map.snapshots->for_each_change(
+      previous.snapshots.get(), [&](SnapshotId id, const auto* snapshot) {
+        const Snapshot* earlier = previous.find_snapshot(id);
+        if (earlier == nullptr && snapshot != nullptr && snapshot->schedule_id != 0) {
+          scheduled_history_ids_[id] = begin_snapshot_creation();
+        } else if (earlier != nullptr && earlier->schedule_id != 0 && !is_closed(*earlier) &&
+                   (snapshot == nullptr || is_closed(*snapshot))) {
+          end_snapshot_creation(scheduled_history_ids_.at(id));
+        }
+      });
+}
+
+void PromiseChecker::record_rollback_step(const Volume& volume, const Volume& successor) {
+  if (successor.rollback_version == volume.rollback_version) return;
+  if (successor.rollback_version != 0) {
+    acceptance_times_[volume.id] = ++event_time_;
+  } else if (restored_versions_[volume.id] != volume.rollback_version) {
+    record_discarded_blocks(volume.id);
+  }
+}
+
+void PromiseChecker::record_discarded_blocks(VolumeId volume_id) {
+  ++event_time_;
+  // Only the written blocks can have changed.
+  const std::set<uint64_t> blocks = list_written_blocks(volume_id);
+  for (auto first = blocks.begin(); first != blocks.end();) {
+    uint64_t end_block = *first + 1;
+    while (end_block % kBlocksPerExtent != 0 && blocks.contains(end_block)) ++end_block;
+    const size_t index =
+        history_.add_operation({.kind = OperationKind::kPoolLoss,
+                                .outcome = Outcome::kOk,
+                                .length = static_cast<uint32_t>((end_block - *first) * kBlockSize),
+                                .volume_id = volume_id,
+                                .offset = *first * kBlockSize,
+                                .invocation_time = event_time_,
+                                .response_time = event_time_});
+    spdlog::info("rollback: {}", history_.describe_operation(index));
+    first = blocks.lower_bound(end_block);
+  }
+}
+
+// The copy has ended with a flush, which a battery-backed volume ignores.
+void PromiseChecker::record_restored_volume(VolumeId volume_id) {
+  const MapVersion version = get_map()->find_volume(volume_id)->rollback_version;
+  restored_versions_[volume_id] = version;
+  record_discarded_blocks(volume_id);
+  if (std::ranges::any_of(get_maps_since(version), [&](const MapPointer& map) {
+        return map->find_volume(volume_id)->policy == WritePolicy::kBatteryBacked;
+      })) {
+    return;
+  }
+  ++event_time_;
+  history_.add_operation({.kind = OperationKind::kFlush,
+                          .outcome = Outcome::kOk,
+                          .is_durable = 1,
+                          .volume_id = volume_id,
+                          .invocation_time = event_time_,
+                          .response_time = event_time_});
+}
+
+bool PromiseChecker::was_volume_closed(VolumeId volume_id, MapVersion version) const {
+  const Volume* volume =
+      version <= maps_.size() ? maps_[version - 1]->find_volume(volume_id) : nullptr;
+  return volume != nullptr && volume->rollback_version != 0;
+}
+
+// Without a deletion or an expiration, only a loss of caches removes a closed snapshot, and none
+// that is durable.
 void PromiseChecker::check_removed_snapshots(const ClusterMap& previous, const ClusterMap& map) {
   for (const auto& [volume_id, cuts] : *previous.volume_cuts) {
     for (const SnapshotCut& cut : cuts) {
       if (cut.close_version == kOpenCloseVersion || deleted_volumes_.contains(volume_id) ||
           find_cut(map.get_cuts(volume_id), cut.cut_version) != nullptr ||
-          deleted_snapshots_.contains({volume_id, cut.cut_version})) {
+          deleted_snapshots_.contains({volume_id, cut.cut_version}) ||
+          ScheduleChecker::may_expire(map, previous, volume_id, cut.cut_version) ||
+          find_snapshot(previous, volume_id, cut.cut_version)
+              .snapshot->name.starts_with("rollback-")) {
         continue;
       }
       record_probe("simulation.snapshot_lost");

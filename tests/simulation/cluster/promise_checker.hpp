@@ -11,15 +11,17 @@
 
 #include "history/history.hpp"
 #include "simulation/cluster/environment.hpp"
+#include "simulation/cluster/schedule_checker.hpp"
 
 namespace symblock::simulation {
 
 struct HostRequest : BlockRequest {
   ByteVector data;
   SessionId session_id = 0;
-  MapVersion host_map_version = 0;  // At the invocation.
-  bool may_be_denied = false;       // Whether the host may lack a grant for it.
-  bool has_ended_writer = false;    // ECANCELED is a correct answer.
+  MapVersion host_map_version = 0;   // At the invocation.
+  bool may_be_denied = false;        // Whether the host may lack a grant for it.
+  bool has_ended_writer = false;     // ECANCELED is a correct answer.
+  bool is_part_of_rollback = false;  // It may use a volume that is closed.
   std::function<void(const HostRequest&)> callback;
   history::WriteId snapshot_id = 0;  // From begin_snapshot_creation, if it reads a snapshot.
 
@@ -76,6 +78,16 @@ class PromiseChecker {
   void begin_snapshot_deletion(VolumeId volume_id, MapVersion cut_version) {
     deleted_snapshots_.emplace(volume_id, cut_version);
   }
+  // The rollback of the volume has copied its last block. The history counts that as a loss, after
+  // which the first reads decide the contents.
+  void record_restored_volume(VolumeId volume_id);
+  // Whether a rollback kept users from opening the volume in that map version.
+  [[nodiscard]] bool was_volume_closed(VolumeId volume_id, MapVersion version) const;
+  // Returns the ID in the history of a snapshot that a schedule has taken.
+  [[nodiscard]] history::WriteId get_scheduled_history_id(SnapshotId id) const {
+    return scheduled_history_ids_.at(id);
+  }
+  ScheduleChecker& get_schedule_checker() { return schedule_checker_; }
   // For a script that removes stored data of the base slice of `key` without destroying a disk.
   void allow_pool_loss(RoutingKey key) { damaged_bases_.insert(get_map()->get_base_index(key)); }
   // For a script whose losses must not change the block, although it is in their range.
@@ -102,6 +114,9 @@ class PromiseChecker {
     return std::span(maps_).subspan(version - 1);
   }
   void record_accepted_loss(const ClusterMap& lost_map, const Volume& volume);
+  void record_scheduled_snapshots(const ClusterMap& previous, const ClusterMap& map);
+  void record_rollback_step(const Volume& volume, const Volume& successor);
+  void record_discarded_blocks(VolumeId volume_id);
   [[nodiscard]] bool was_volume_lost(VolumeId volume_id, MapVersion first_version) const;
   [[nodiscard]] std::set<WritePolicy> list_policies(const HostRequest& request) const;
   void record_durability(const HostRequest& request);
@@ -147,6 +162,9 @@ class PromiseChecker {
   std::map<std::pair<VolumeId, MapVersion>, history::WriteId> snapshot_ids_;
   std::map<VolumeId, std::vector<Ancestor>> clone_ancestors_;
   std::map<VolumeId, history::EventTime> acceptance_times_;  // Of the newest accepted loss.
+  std::map<SnapshotId, history::WriteId> scheduled_history_ids_;
+  std::map<VolumeId, MapVersion> restored_versions_;  // The Volume::rollback_version of each.
+  ScheduleChecker schedule_checker_{environment_};
 };
 
 }  // namespace symblock::simulation

@@ -4,6 +4,7 @@
 
 #include "base/test_hooks.hpp"
 #include "block/storage_limits.hpp"
+#include "simulation/cluster/backup_workload.hpp"
 #include "simulation/cluster/fault_injector.hpp"
 #include "simulation/cluster/snapshot_workload.hpp"
 
@@ -16,6 +17,10 @@ DatagramOptions draw_datagram_options(Random& random) {
           .damage_probability = random.draw_value({0.0, 0.0, 0.02}),
           .max_size = random.draw_value<size_t>({0, 1232, 1472, 1472, 8972, 8972, 8972, 8972}),
           .max_buffer_size = random.draw_value<size_t>({16, 416, 8192}) << 10};
+}
+
+bool has_backups(const ClusterOptions& options) {
+  return options.has_snapshots && options.seed % kFirstIsolatedFaultSeed >= kBackupSeedOffset;
 }
 
 ClusterOptions draw_cluster_options(uint64_t seed) {
@@ -100,7 +105,7 @@ ClusterOptions draw_cluster_options(uint64_t seed) {
   options.has_snapshots = seed % kFirstThreeReplicaSeed >= kFirstSnapshotSeed;
   if (options.has_snapshots) options.disk_size *= 2;
   options.has_clones = options.has_snapshots && seed % kFirstIsolatedFaultSeed >= kCloneSeedOffset;
-  if (options.has_clones) options.disk_size *= 2;
+  if (options.has_clones) options.disk_size *= has_backups(options) ? 3 : 2;
   if (seed % kFirstSnapshotSeed >= kFirstIsolatedFaultSeed) {
     // Thresholds that follow the noise drain healthy nodes on purpose.
     options.control.slow_drain = make_control_options().slow_drain;
@@ -118,9 +123,11 @@ bool has_request_memory(const SimulatedNode& node) {
 }
 
 void check_final_state(SimulatedCluster& cluster, RandomWorkload& workload, FaultInjector& faults,
-                       std::optional<SnapshotWorkload>& snapshots) {
+                       std::optional<SnapshotWorkload>& snapshots,
+                       std::optional<BackupWorkload>& backups) {
   faults.recover_cluster();
   if (snapshots) snapshots->stop();
+  if (backups) backups->finish();
   workload.set_paused(true);
   cluster.poll_until("the policy change completes", [&] { return !workload.is_changing_policy(); });
   cluster.wait_for_requests();
@@ -164,6 +171,8 @@ void run_simulation(SimulatedCluster& cluster, bool has_faults) {
   FaultInjector faults(cluster, workload);
   std::optional<SnapshotWorkload> snapshots;
   if (options.has_snapshots) snapshots.emplace(cluster, workload);
+  std::optional<BackupWorkload> backups;
+  if (has_backups(options)) backups.emplace(cluster, workload);
   const uint64_t fault_seed = options.seed % kFirstSnapshotSeed;
   // Single faults presuppose two copies. Overlapping ones may also hit a cluster that is starting.
   const bool are_faults_single = random.draw_chance(0.2);
@@ -182,7 +191,7 @@ void run_simulation(SimulatedCluster& cluster, bool has_faults) {
   } else {
     faults.run_overlapping_faults(random.draw_between(8, 40));
   }
-  check_final_state(cluster, workload, faults, snapshots);
+  check_final_state(cluster, workload, faults, snapshots, backups);
 }
 
 }  // namespace

@@ -17,6 +17,8 @@ inline constexpr uint64_t kFirstPrefilledPoolSeed = 3'000'000'000;
 inline constexpr uint64_t kFirstSnapshotSeed = 4'000'000'000;
 // From this offset on, the seeds of each range with snapshots also have clones.
 inline constexpr uint64_t kCloneSeedOffset = 500'000'000;
+// From this offset in each range with snapshots, there are also schedules and rollbacks.
+inline constexpr uint64_t kBackupSeedOffset = 700'000'000;
 // Those eight ranges repeat from here on, with three pool replicas.
 inline constexpr uint64_t kFirstThreeReplicaSeed = 8'000'000'000;
 

@@ -179,6 +179,7 @@ void SimulatedCluster::wait_for_quiescence(bool has_workload) {
   const auto is_caused_by_workload = [&](const ClusterMap& previous, const ClusterMap& next) {
     return has_workload &&
            (previous.volumes != next.volumes || previous.snapshots != next.snapshots ||
+            previous.schedules != next.schedules ||
             (environment_.options.has_snapshots && previous.receipts != next.receipts)) &&
            previous.base_slices == next.base_slices && previous.nodes == next.nodes &&
            previous.sessions == next.sessions;

@@ -109,6 +109,11 @@ class SimulatedCluster {
   // Makes the snapshot durable, and waits for those reads.
   void read_back(const SnapshotHandle& snapshot);
   void wait_for_snapshot_space();
+  // Returns the closed snapshots that schedules have taken.
+  [[nodiscard]] std::vector<SnapshotHandle> list_scheduled_snapshots() const;
+  // Returns the first block and the block count of requests that cover every written block.
+  [[nodiscard]] std::vector<std::pair<uint64_t, uint64_t>> list_written_ranges(
+      VolumeId volume_id) const;
 
   // Makes the snapshot durable first.
   Volume create_clone(const SnapshotHandle& snapshot);
@@ -119,8 +124,6 @@ class SimulatedCluster {
   void wait_for_purged_space();
 
  private:
-  // Returns the first block and the block count of requests that cover every written block.
-  std::vector<std::pair<uint64_t, uint64_t>> list_written_ranges(VolumeId volume_id) const;
   void add_node(NodeRole role, uint32_t index);
   void handle_commit(MapHead head, ByteSpan delta);
   void throw_if_failed() const;

@@ -162,6 +162,11 @@ void SimulatedHost::submit(const RequestPointer& request) {
   request->session_id = get_session_id();
   request->host_map_version = get_map()->version;
   if (request->volume.open_version == 0) request->volume.open_version = get_map()->version;
+  // No front end opens a closed volume, so the user still has an old handle.
+  if (request->volume.cut_version == 0 && !request->is_part_of_rollback &&
+      checker_.was_volume_closed(request->volume.id, request->volume.open_version)) {
+    request->volume.open_version = 1;
+  }
   pending_requests_.push_back(request);
   instance_->reactor.post([this, request] {
     checker_.begin_request(*request);

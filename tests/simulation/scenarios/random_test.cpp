@@ -51,6 +51,13 @@ TEST(Random, ClonesKeepThePromises) {
   check_seeds(kFirstSeed + kFirstPrefilledPoolSeed, 1);
 }
 
+TEST(Random, SchedulesAndRollbacksKeepThePromises) {
+  constexpr uint64_t kFirstSeed = kFirstSnapshotSeed + kBackupSeedOffset;
+  check_seeds(kFirstSeed, 5);
+  check_seeds(kFirstSeed + kFirstIsolatedFaultSeed, 1);
+  check_seeds(kFirstSeed + kFirstShutdownSeed, 1);
+}
+
 TEST(Random, ThreePoolReplicasKeepThePromises) {
   check_seeds(kFirstThreeReplicaSeed, 10);
   check_seeds(kFirstThreeReplicaSeed + kFirstIsolatedFaultSeed, 2);
@@ -191,6 +198,15 @@ TEST(Random, SnapshotWithoutItsDirtyBlocksIsCaught) {
     if (failure.starts_with("stale_read") || failure.starts_with("partial_write")) return;
   }
   FAIL() << "no snapshot had wrong contents";
+}
+
+TEST(Random, RollbackThatServesOldHandlesIsCaught) {
+  SeedOptions options{.seed = kFirstSnapshotSeed + kBackupSeedOffset,
+                      .disabled_rule = "map.rollback_fails_handles"};
+  for (int count = 0; count < 50; ++count, ++options.seed) {
+    if (run_seed(options).failure.starts_with("incomplete rollback")) return;
+  }
+  FAIL() << "every rollback restored its volumes";
 }
 
 TEST(Random, SeedReproducesItsRunExactly) {

@@ -60,7 +60,10 @@ class AttachmentTest : public testing::Test, public MapBuilder {
               EXPECT_EQ(apply_transition(fence_host, "host"), 0);
               EXPECT_EQ(apply_transition(unfence_host, "host"), 0);
             },
-            [this] { EXPECT_EQ(apply_transition(rekey_host, "host", NvmeIdentity()), 0); },
+            [this] {
+              EXPECT_EQ(apply_transition(rekey_host, "host", NvmeIdentity(), kFirstAdministratorId),
+                        0);
+            },
             [this] {
               EXPECT_EQ(apply_transition(revoke_volumes, "host", Names{"disk"}), 0);
               grant_disk("host");
@@ -71,7 +74,8 @@ class AttachmentTest : public testing::Test, public MapBuilder {
             },
             [this] {
               EXPECT_EQ(apply_transition(delete_host, "host", true), 0);
-              EXPECT_EQ(apply_transition(create_host, "host", NvmeIdentity()), 0);
+              EXPECT_EQ(
+                  apply_transition(create_host, "host", NvmeIdentity(), kFirstAdministratorId), 0);
               grant_disk("host");
             }};
   }
@@ -165,7 +169,7 @@ TEST_F(AttachmentTest, MarkFromBeforeAGapInWriteAccessRefusesWriters) {
 }
 
 TEST_F(AttachmentTest, MarkRefusesNoWriterWithoutTheRule) {
-  EXPECT_EQ(apply_transition(rekey_host, "host", NvmeIdentity()), 0);
+  EXPECT_EQ(apply_transition(rekey_host, "host", NvmeIdentity(), kFirstAdministratorId), 0);
   restart_agent();
   test_hooks.disabled_rule = "map.refuse_outdated_writers";
   EXPECT_EQ(open_attachment(make_attachment(2)), 0);
@@ -182,7 +186,7 @@ TEST_F(AttachmentTest, ConnectionThatItsServerTakesForOpenRefusesLikeAMark) {
 
 TEST_F(AttachmentTest, MarkOfAReaderRefusesOnlyAfterALoss) {
   EXPECT_EQ(apply_update({.opened = {make_attachment(2, false)}, .closed_ids = {1}}), 0);
-  EXPECT_EQ(apply_transition(rekey_host, "host", NvmeIdentity()), 0);
+  EXPECT_EQ(apply_transition(rekey_host, "host", NvmeIdentity(), kFirstAdministratorId), 0);
   restart_agent();
   EXPECT_EQ(open_attachment(make_attachment(3)), 0);
   EXPECT_EQ(apply_update({.closed_ids = {3}}), 0);
@@ -192,7 +196,7 @@ TEST_F(AttachmentTest, MarkOfAReaderRefusesOnlyAfterALoss) {
 
 TEST_F(AttachmentTest, MarkRefusesNoOtherHostEvenAfterItsHostIsDeleted) {
   EXPECT_EQ(apply_transition(fence_host, "host"), 0);
-  EXPECT_EQ(apply_transition(create_host, "standby", NvmeIdentity()), 0);
+  EXPECT_EQ(apply_transition(create_host, "standby", NvmeIdentity(), kFirstAdministratorId), 0);
   grant_disk("standby", GrantMode::kShared);
   restart_agent("standby");
   EXPECT_EQ(open_attachment(make_attachment(2)), 0);
@@ -303,7 +307,7 @@ TEST_F(AttachmentTest, HostCannotExceedItsLimit) {
 
 TEST_F(AttachmentTest, ClientOfADeletedHostMayReturnAsAnotherHosts) {
   EXPECT_EQ(apply_transition(delete_host, "host", true), 0);
-  EXPECT_EQ(apply_transition(create_host, "renamed", NvmeIdentity()), 0);
+  EXPECT_EQ(apply_transition(create_host, "renamed", NvmeIdentity(), kFirstAdministratorId), 0);
   grant_disk("renamed");
   restart_agent("renamed");
   EXPECT_EQ(open_attachment(make_attachment(2)), EACCES);

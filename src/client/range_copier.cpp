@@ -1,0 +1,123 @@
+#include "client/range_copier.hpp"
+
+#include <algorithm>
+#include <cstring>
+
+namespace symblock {
+namespace {
+
+constexpr size_t kCopyQueueDepth = 64;
+
+bool is_all_zeros(ByteSpan bytes) {
+  return bytes.front() == std::byte{0} &&
+         std::memcmp(bytes.data(), bytes.data() + 1, bytes.size() - 1) == 0;
+}
+
+}  // namespace
+
+RangeCopier::RangeCopier(Client& client, std::vector<CopyJob> jobs, Callback callback)
+    : client_(client),
+      jobs_(std::move(jobs)),
+      callback_(std::move(callback)),
+      transfers_(kCopyQueueDepth) {
+  SYMBLOCK_CHECK(!jobs_.empty());
+  for (Transfer& transfer : transfers_) idle_transfers_.push_back(&transfer);
+}
+
+Result<void> RangeCopier::start() {
+  start_transfers();
+  return idle_transfers_.size() == transfers_.size() ? result_ : Result<void>();
+}
+
+bool RangeCopier::has_ranges_left() {
+  while (job_index_ < jobs_.size() && range_index_ == jobs_[job_index_].ranges.size()) {
+    ++job_index_;
+    range_index_ = 0;
+  }
+  return job_index_ < jobs_.size();
+}
+
+void RangeCopier::start_transfers() {
+  while (result_ && !idle_transfers_.empty()) {
+    const bool may_flush = flush_count_ != 0 || idle_transfers_.size() == transfers_.size();
+    if (!has_ranges_left() && (!may_flush || flush_count_ == jobs_.size())) return;
+    Transfer& transfer = *idle_transfers_.back();
+    idle_transfers_.pop_back();
+    if (has_ranges_left()) {
+      read_next_range(transfer);
+    } else {
+      transfer.job = &jobs_[flush_count_++];
+      transfer.range = {};
+      submit_request(transfer, RequestType::kFlush, {});
+    }
+  }
+}
+
+void RangeCopier::read_next_range(Transfer& transfer) {
+  CopyJob& job = jobs_[job_index_];
+  ByteRange& remainder = job.ranges[range_index_];
+  const uint64_t offset = remainder.offset;
+  const uint64_t length = std::min(remainder.length, kExtentSize - offset % kExtentSize);
+  remainder = {offset + length, remainder.length - length};
+  if (remainder.length == 0) ++range_index_;
+  transfer.job = &job;
+  transfer.range = {offset, length};
+  transfer.data.assign(length, std::byte{0});
+  if (offset >= job.source.size) return write_run(transfer, offset);
+  submit_request(transfer, RequestType::kRead,
+                 {offset, std::min(length, job.source.size - offset)});
+}
+
+// Writes or trims the blocks from `offset` up to the next that needs the other request.
+void RangeCopier::write_run(Transfer& transfer, uint64_t offset) {
+  const uint64_t end_offset = transfer.range.offset + transfer.range.length;
+  const auto get_block = [&](uint64_t position) {
+    return ByteSpan(transfer.data)
+        .subspan(position - transfer.range.offset,
+                 std::min(kBlockSize - position % kBlockSize, end_offset - position));
+  };
+  const bool is_hole = is_all_zeros(get_block(offset));
+  uint64_t run_end = offset;
+  while (run_end < end_offset && is_all_zeros(get_block(run_end)) == is_hole) {
+    run_end += get_block(run_end).size();
+  }
+  submit_request(transfer, is_hole ? RequestType::kTrim : RequestType::kWrite,
+                 {offset, run_end - offset});
+}
+
+void RangeCopier::submit_request(Transfer& transfer, RequestType type, ByteRange range) {
+  const bool has_data = type == RequestType::kRead || type == RequestType::kWrite;
+  static_cast<BlockRequest&>(transfer) = {
+      .type = type,
+      .volume = type == RequestType::kRead ? transfer.job->source : transfer.job->target,
+      .offset = range.offset,
+      .length = range.length,
+      .buffer = has_data ? transfer.data.data() + (range.offset - transfer.range.offset) : nullptr,
+      .handler = this};
+  result_ = client_.submit(transfer);
+  if (!result_) idle_transfers_.push_back(&transfer);
+}
+
+void RangeCopier::handle_completion(BlockRequest& request, int error) {
+  auto& transfer = static_cast<Transfer&>(request);
+  if (error != 0 && result_) {
+    result_ = make_error(error, "a {} of {} bytes at offset {} of volume {} failed: {}",
+                         request.type == RequestType::kRead    ? "snapshot read"
+                         : request.type == RequestType::kFlush ? "flush"
+                                                               : "write",
+                         request.length, request.offset, request.volume.id,
+                         describe_completion_error(error));
+  }
+  const uint64_t next_offset =
+      request.offset + (request.type == RequestType::kRead ? 0 : request.length);
+  if (result_) copied_bytes_ += next_offset - request.offset;
+  if (result_ && next_offset < transfer.range.offset + transfer.range.length) {
+    write_run(transfer, next_offset);
+  } else {
+    idle_transfers_.push_back(&transfer);
+    start_transfers();
+  }
+  if (idle_transfers_.size() == transfers_.size()) callback_(result_);
+}
+
+}  // namespace symblock

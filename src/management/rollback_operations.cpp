@@ -1,0 +1,212 @@
+#include "management/rollback_operations.hpp"
+
+#include "admin/snapshot_client.hpp"
+#include "base/units.hpp"
+#include "base/wall_clock.hpp"
+#include "client/range_copier.hpp"
+#include "management/command_error.hpp"
+#include "management/detachment_check.hpp"
+#include "management/interruption_marks.hpp"
+#include "management/volume_allocation.hpp"
+#include "map/snapshot_table.hpp"
+#include "map/volume_rollback.hpp"
+
+namespace symblock {
+namespace {
+
+constexpr Duration kCopyProgressInterval = std::chrono::seconds(5);
+
+// Names every guard that refuses, so that one repetition of the command is enough.
+void enforce_rollback_guards(ClusterConnection& connection, const VolumeRollback& rollback,
+                             std::span<const VolumeSnapshot> targets) {
+  std::string causes;
+  std::vector<std::string> options;
+  // The clients of a closed volume have been cut off already.
+  std::vector<const Volume*> open_volumes;
+  for (const VolumeSnapshot& target : targets) {
+    if (target.volume->rollback_version == 0) open_volumes.push_back(target.volume);
+  }
+  if (!rollback.detaches && !open_volumes.empty()) {
+    if (const auto result =
+            check_volumes_detached(connection, open_volumes, /*includes_snapshots=*/false);
+        !result) {
+      causes += result.error().message + "; ";
+      options.emplace_back("--detach");
+    }
+  }
+  if (!rollback.accept_data_loss) {
+    causes += "a rollback discards every write since the snapshot; ";
+    options.emplace_back("--accept-data-loss");
+  }
+  if (options.empty()) return;
+  throw GuardError(options, "{}to roll back anyway, add {}", causes, fmt::join(options, " and "));
+}
+
+// Returns the ID of the snapshot of the discarded contents.
+Result<SnapshotId> close_volumes(ClusterConnection& connection,
+                                 std::span<const VolumeSnapshot> targets, bool allows_attached) {
+  AdminRequest request = make_snapshot_request(AdminOperation::kBeginRollback, targets);
+  request.detaches_clients = allows_attached;
+  request.creation_time = read_wall_clock();
+  return connection.send_request(request, kSnapshotCreationTimeout + kAdminTimeout)
+      .map([](const AdminReply& reply) { return reply.first_id; });
+}
+
+// Deletes the snapshot of the discarded contents, so that the copy can reuse their space.
+std::vector<CopyJob> plan_copies(ClusterConnection& connection,
+                                 std::span<const VolumeSnapshot> targets, SnapshotId discarded_id) {
+  const MapPointer map = connection.get_map();
+  const Snapshot* snapshot = map->find_snapshot(discarded_id);
+  std::vector<VolumeSnapshot> discarded;
+  std::vector<VolumeHandle> queries;
+  std::vector<CopyJob> jobs;
+  for (const VolumeSnapshot& target : targets) {
+    const Volume* volume = map->find_volume(target.volume->id);
+    if (snapshot == nullptr || volume == nullptr ||
+        snapshot->name != format_discarded_snapshot_name(volume->rollback_version)) {
+      throw CommandError(ECANCELED, "another command has changed volume '{}' meanwhile",
+                         target.volume->name);
+    }
+    discarded.push_back({volume, snapshot});
+    const VolumeHandle handle{volume->id, discarded.back().get_size(), volume->rollback_version};
+    queries.push_back(handle);
+    queries.back().cut_version = snapshot->cut_version;
+    queries.back().base_cut_version = target.get_cut_version();
+    jobs.push_back({.source = handle, .target = handle});
+    jobs.back().source.size = target.get_size();
+    jobs.back().source.cut_version = target.get_cut_version();
+  }
+  require_success(SnapshotClient(connection.get_request_sender(), connection.get_store(), "")
+                      .make_durable(discarded));
+  auto ranges = require_success(list_marked_ranges(connection, queries));
+  for (size_t index = 0; index < jobs.size(); ++index)
+    jobs[index].ranges = std::move(ranges[index]);
+  AdminRequest deletion = make_snapshot_request(AdminOperation::kDeleteSnapshots, discarded);
+  if (const auto reply = connection.send_request(deletion); !reply) {
+    connection.report_warning(fmt::format("the snapshots '{}' of the discarded data remain: {}",
+                                          snapshot->name, reply.error().message));
+  }
+  return jobs;
+}
+
+// Like any I/O, it waits for as long as a slice is offline.
+Result<void> copy_ranges(ClusterConnection& connection, SessionId session_id,
+                         std::vector<CopyJob> jobs) {
+  uint64_t total_bytes = 0;
+  for (const CopyJob& job : jobs) {
+    for (const ByteRange& range : job.ranges) total_bytes += range.length;
+  }
+  UringReactor& reactor = connection.get_reactor();
+  Client client(reactor, connection.get_store(), make_client_identity(connection.get_config()),
+                session_id);
+  std::optional<Result<void>> outcome;
+  RangeCopier copier(client, std::move(jobs),
+                     [&](const Result<void>& result) { outcome = result; });
+  if (auto result = copier.start(); !result) return result;
+  const auto timer = reactor.add_timer(kCopyProgressInterval, [&] {
+    connection.report_progress(fmt::format(
+        "restored {} of {}", format_size(copier.get_copied_bytes()), format_size(total_bytes)));
+  });
+  while (!outcome) reactor.run_once(kCopyProgressInterval);
+  return *outcome;
+}
+
+void restore_volumes(ClusterConnection& connection, std::span<const VolumeSnapshot> targets,
+                     SnapshotId discarded_id) {
+  std::vector<CopyJob> jobs = plan_copies(connection, targets, discarded_id);
+  AdminRequest request{.operation = AdminOperation::kFinishRollback,
+                       .rollback_version = jobs.front().target.open_version};
+  require_success(run_in_session(connection, "volume-rollback", [&](SessionId session_id) {
+    return copy_ranges(connection, session_id, std::move(jobs));
+  }));
+  for (const VolumeSnapshot& target : targets) {
+    request.names.push_back(target.volume->name);
+    request.ids.push_back(target.volume->id);
+  }
+  connection.apply_change(request);
+}
+
+// `map` precedes the rollback, so a client that it has cut off keeps its mark.
+void handle_marks(ClusterConnection& connection, const ClusterMap& map,
+                  std::span<const VolumeId> ids, bool detaches) {
+  if (detaches) {
+    MarkList marks = list_volume_marks(map, ids);
+    std::erase_if(marks,
+                  [&](const InterruptionMark& mark) { return is_snapshot_name(mark.export_name); });
+    erase_marks(connection, marks);
+  }
+  const MapPointer current_map = connection.get_map();
+  for (const auto& [id, attachment] : *current_map->attachments) {
+    if (is_pinned(attachment) || attachment.cut_version != 0 ||
+        std::ranges::count(ids, attachment.volume_id) == 0 || map.find_attachment(id) == nullptr) {
+      continue;
+    }
+    connection.report_warning(fmt::format(
+        "{} has a client of '{}' from before the rollback; before it attaches again, {}",
+        get_client_name(*current_map, attachment), attachment.export_name,
+        describe_detachment(*current_map, attachment)));
+  }
+}
+
+}  // namespace
+
+void roll_back_volumes(ClusterConnection& connection, const VolumeRollback& rollback) {
+  connection.require_administrator();
+  const MapPointer map = connection.apply_change({.operation = AdminOperation::kFetchMap});
+  const std::vector<VolumeSnapshot> targets =
+      require_success(get_named_snapshots(VolumeView(*map, ""), rollback.names));
+  require_success(check_rollback_targets(*map, targets));
+  // The flush may take long, so the check for clients follows it.
+  if (rollback.accept_data_loss) {
+    require_success(SnapshotClient(connection.get_request_sender(), connection.get_store(), "")
+                        .make_durable(targets));
+  }
+  enforce_rollback_guards(connection, rollback, targets);
+  std::vector<VolumeId> ids;
+  for (const VolumeSnapshot& target : targets) ids.push_back(target.volume->id);
+  try {
+    restore_volumes(connection, targets,
+                    require_success(close_volumes(connection, targets, rollback.detaches)));
+  } catch (const CommandError& error) {
+    const bool is_closed = std::ranges::any_of(ids, [map = connection.get_map()](VolumeId id) {
+      return map->find_volume(id) != nullptr && map->find_volume(id)->rollback_version != 0;
+    });
+    if (!is_closed) throw;
+    throw CommandError(error.get_error_number(),
+                       "{}; the volumes stay closed until a rollback of them succeeds",
+                       error.what());
+  }
+  handle_marks(connection, *map, ids, rollback.detaches);
+}
+
+void reopen_volumes(ClusterConnection& connection, const VolumeRollback& rollback) {
+  connection.require_administrator();
+  const MapPointer map = connection.fetch_map();
+  AdminRequest request{.operation = AdminOperation::kFinishRollback,
+                       .names = rollback.names,
+                       .rollback_version = map->version};
+  for (const std::string& name : rollback.names) {
+    const Volume& volume = require_volume(*map, name);
+    if (volume.rollback_version != 0) request.ids.push_back(volume.id);
+  }
+  if (!rollback.accept_data_loss && !request.ids.empty()) {
+    throw GuardError({"--accept-data-loss"},
+                     "the volumes may have blocks from both before and after their snapshots; to "
+                     "reopen them anyway, add --accept-data-loss");
+  }
+  connection.apply_change(request);
+}
+
+void add_rollback_risks(const ClusterMap& map, RiskList& risks) {
+  std::vector<std::string> names;
+  for (const auto& [id, volume] : *map.volumes) {
+    if (volume.rollback_version != 0 && !volume.is_deleted()) names.push_back(volume.name);
+  }
+  if (names.empty()) return;
+  risks.add_risk(Health::kDegraded,
+                 fmt::format("Volumes are closed for a rollback: {}. If 'symblock volume rollback' "
+                             "has ended, repeat it.",
+                             format_name_list(names)));
+}
+
+}  // namespace symblock

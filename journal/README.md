@@ -196,6 +196,8 @@
 - [Histories in the pool's index](snapshot-history.md)
 - [One instant for a group of volumes](snapshot-cut.md)
 - [A snapshot's blocks in the caches, their reads and their space](snapshot-blocks.md)
+- [Schedules, and the rate of cuts](schedules.md)
+- [Rolling a volume back, and listing changes](volume-rollback.md)
 - [Clones](clones.md)
 - [Stalled disks](stalled-disks.md)
 - [Three pool replicas](three-replicas.md)

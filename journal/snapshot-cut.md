@@ -69,6 +69,6 @@ tests one flag of its shard at the gate, and again for its version. That cost wa
 
 ## Missing
 
-- Schedules, rollback, clones, and the changes as NBD dirty bitmaps. NVMe exports no snapshot.
+- NVMe exports no snapshot.
 - Every slice needs a home for any cut, also one in which the volumes have no block.
 - A library's handle is only reported, so a deletion that has just passed its check can still cut off a new one.

@@ -163,6 +163,7 @@ void roll_back_volumes(ClusterConnection& connection, const VolumeRollback& roll
   }
   enforce_rollback_guards(connection, rollback, targets);
   std::vector<VolumeId> ids;
+  ids.reserve(targets.size());
   for (const VolumeSnapshot& target : targets) ids.push_back(target.volume->id);
   try {
     restore_volumes(connection, targets,

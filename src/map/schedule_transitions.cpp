@@ -57,7 +57,8 @@ Result<void> check_schedule_limits(const ClusterMap& map, const Schedule& schedu
       const Volume* volume = map.find_volume(id);
       if (volume == nullptr) continue;
       member_count += other->keep_count + 1;
-      if ((volume_counts[id] += other->keep_count + 1) <= kMaxVolumeSnapshotCount) continue;
+      volume_counts[id] += other->keep_count + 1;
+      if (volume_counts[id] <= kMaxVolumeSnapshotCount) continue;
       return make_error(ENOSPC,
                         "the schedules of volume {:?} would need {} snapshots, one more than each "
                         "keeps, and the limit is {}",

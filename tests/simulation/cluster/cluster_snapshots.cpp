@@ -70,7 +70,8 @@ bool SimulatedCluster::open_snapshot(SimulatedHost& host, const SnapshotHandle& 
           (is_durable(get_map()) && host.request_map_version(get_map()->version)));
 }
 
-void SimulatedCluster::submit_snapshot_reads(SimulatedHost& host, const SnapshotHandle& snapshot) {
+void SimulatedCluster::submit_snapshot_reads(SimulatedHost& host,
+                                             const SnapshotHandle& snapshot) const {
   if (!open_snapshot(host, snapshot)) return;
   record_probe("simulation.snapshot_read_back");
   for (const auto& [first_block, block_count] : list_written_ranges(snapshot.volume.id)) {

@@ -105,7 +105,7 @@ class SimulatedCluster {
   // Whether the snapshot is durable in the map of `host`. Otherwise that may fetch the map.
   bool open_snapshot(SimulatedHost& host, const SnapshotHandle& snapshot) const;
   // Reads every block that has been written to the volume, if `host` can open the snapshot.
-  void submit_snapshot_reads(SimulatedHost& host, const SnapshotHandle& snapshot);
+  void submit_snapshot_reads(SimulatedHost& host, const SnapshotHandle& snapshot) const;
   // Makes the snapshot durable, and waits for those reads.
   void read_back(const SnapshotHandle& snapshot);
   void wait_for_snapshot_space();

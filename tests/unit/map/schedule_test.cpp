@@ -4,6 +4,8 @@
 
 #include "map/catalog_transitions.hpp"
 #include "map/cut_transitions.hpp"
+#include "map/host_transitions.hpp"
+#include "map/nvme_transitions.hpp"
 #include "map/schedule_runs.hpp"
 #include "map/schedule_transitions.hpp"
 #include "map/snapshot_transitions.hpp"
@@ -82,6 +84,7 @@ class ScheduleTest : public testing::Test, public MapBuilder {
   }
   Schedule get_hourly() { return get_schedule(get_map(), "hourly").value(); }
 
+ private:
   uint64_t hour_ = 0;
 };
 
@@ -212,6 +215,24 @@ TEST_F(ScheduleTest, RollbackHoldsItsTargetAndLeavesTheSnapshotsThatWait) {
   ASSERT_EQ(finish_rollback_of("a", get_map().version), 0);
   expire();
   EXPECT_THAT(list_hours("a"), ElementsAre(2));
+}
+
+TEST_F(ScheduleTest, NvmeHostGetsNoNamespaceUntilTheRollbackEnds) {
+  ASSERT_EQ(add_schedule("hourly", {"a"}, 2), 0);
+  run_next_hours(1);
+  ASSERT_EQ(begin_rollback_to("a@hourly-19700101T010000Z"), 0);
+  commit([](MapEditor& editor) {
+    EXPECT_TRUE(create_host(editor, "host", {.nqn = "nqn.host"}));
+    EXPECT_TRUE(grant_volumes(editor, "host", NameList{"a"}, GrantMode::kExclusive, false));
+    assign_namespace_ids(editor);
+  });
+  EXPECT_EQ(get_map().find_host("host")->grants.front().namespace_id, 0);
+  commit([&](MapEditor& editor) {
+    const VolumeId id = get_map().find_volume("a")->id;
+    EXPECT_TRUE(finish_rollback(editor, {&id, 1}, get_map().version));
+    assign_namespace_ids(editor);
+  });
+  EXPECT_EQ(get_map().find_host("host")->grants.front().namespace_version, get_map().version);
 }
 
 TEST_F(ScheduleTest, DelayedStepsOfARollbackChangeNothing) {

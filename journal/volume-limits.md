@@ -51,6 +51,8 @@ It waits before it gets a request ID, a credit or a connection. Three things rem
 | 20 MiB/s of 1 MiB requests | 1 | 1.000 | 1.000, 1.000 |
 | 20 MiB/s of 1 MiB requests | 16 | 1.000 | 1.000, 1.000 |
 
+fio with four NBD connections and a limit of 2,000 IOPS got 1.024, 1.016 and 1.015 in three runs of 10 s from idle. Each destroyed another of the three controllers.
+
 ## What remains
 
 - Homes do not check that a session obeys the limit.

@@ -64,7 +64,7 @@ Result<void> set_volume_limits(MapEditor& editor, std::span<const std::string> n
 EntryTable<VolumeId, VolumeLimits> index_volume_limits(const ClusterMap& map,
                                                        const ClusterMap* previous) {
   using Table = PersistentMap<VolumeId, VolumeLimits>;
-  const auto old_table = previous != nullptr ? previous->volume_limits : nullptr;
+  auto old_table = previous != nullptr ? previous->volume_limits : nullptr;
   std::shared_ptr<Table> table;
   map.volumes->for_each_change(
       find_table(previous, &ClusterMap::volumes), [&](VolumeId id, const Volume* volume) {

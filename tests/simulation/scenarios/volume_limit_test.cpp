@@ -30,9 +30,9 @@ void set_limits(Scenario& scenario, const LimitChange& limits) {
 std::vector<uint64_t> run_readers(Scenario& scenario, Duration duration,
                                   const std::vector<size_t>& queue_depths,
                                   uint64_t block_count = 1) {
-  std::vector<uint64_t> counts;
+  std::vector<uint64_t> counts(queue_depths.size());
   for (size_t index = 0; index < queue_depths.size(); ++index) {
-    counts.push_back(scenario.get_host(index).get_pending_requests().size());
+    counts[index] = scenario.get_host(index).get_pending_requests().size();
   }
   for (Duration time{0}; time < duration; time += kLimitStepTime) {
     for (size_t index = 0; index < queue_depths.size(); ++index) {

@@ -268,6 +268,8 @@
 ## Access control
 
 - [Access control](access-control.md)
+- [Named administrators and the audit log](administrators.md)
+- [The management API](management-api.md)
 - [Bundles with another key_file](bundled-key-file.md)
 - [One waiting write stopped every fence and every starting agent](fence-scope.md)
 - [`cluster rekey` missed nodes behind a firewall](rekey-behind-a-firewall.md)

@@ -151,12 +151,7 @@ void AdminService::reply_with_audit_entries(ChannelId channel_id, const AdminEnv
     if (!entries) return send_reply(channel_id, {.token = token, .error = entries.error()});
     send_reply(channel_id, {.token = token, .audit_entries = *std::move(entries)});
   };
-  const std::vector<uint64_t>& ids = envelope.request.ids;
-  if (ids.size() != 2 || ids[0] >= ids[1] || ids[1] - ids[0] > kMaxAuditReadCount) {
-    return send_entries(make_error(EINVAL, "a read of the audit log needs a range of 1 to {} IDs",
-                                   kMaxAuditReadCount));
-  }
-  context_.proposer.get_database().read_audit_entries(ids[0], ids[1], send_entries);
+  audit_reader_.read_entries(envelope.request.ids, send_entries);
 }
 
 // Tokens of receipts are public, so only the creator gets the key, whoever repeats its request.

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "control/audit_log.hpp"
+#include "control/audit_reader.hpp"
 #include "control/control_context.hpp"
 #include "control/fence_tracker.hpp"
 #include "control/host_requests.hpp"
@@ -59,6 +60,7 @@ class AdminService {
   MapMaintainer& maintainer_;
   MetricsCollector& collector_;
   AuditLog audit_log_;
+  AuditReader audit_reader_{context_.proposer.get_database()};
   HostRequestFilter host_filter_;
   SealExpiry seal_expiry_{context_};
   std::list<PendingRequest> requests_;

@@ -92,7 +92,7 @@ void AuditLog::record_request(const ClusterMap& map, const Identity& sender,
   if (const Administrator* administrator = find_administrator(map, request.sender_id)) {
     entry.administrator_name = administrator->name;
     entry.omitted_refusal_count = std::exchange(refusals_[administrator->id].omitted_count, 0);
-  } else if (sender.host_id == 0) {
+  } else if (sender.credential.role == CredentialRole::kNode) {
     entry.administrator_name = kClusterKeyName;
   }
 }

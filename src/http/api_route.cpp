@@ -138,6 +138,7 @@ const ApiRoutes& get_api_routes() {
     add_cluster_routes(routes);
     add_volume_routes(routes);
     add_snapshot_routes(routes);
+    add_schedule_routes(routes);
     add_host_routes(routes);
     return routes;
   }();

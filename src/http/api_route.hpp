@@ -108,6 +108,7 @@ using ApiRoutes = std::vector<ApiRoute>;
 const ApiRoutes& get_api_routes();
 void add_volume_routes(ApiRoutes& routes);
 void add_snapshot_routes(ApiRoutes& routes);
+void add_schedule_routes(ApiRoutes& routes);
 void add_host_routes(ApiRoutes& routes);
 void add_cluster_routes(ApiRoutes& routes);
 

@@ -2,6 +2,7 @@
 
 #include <absl/strings/match.h>
 
+#include <cstdlib>
 #include <list>
 
 #include "base/identifier.hpp"
@@ -13,6 +14,7 @@ namespace {
 
 constexpr size_t kMaxWorkerCount = 32;
 constexpr size_t kMaxWorkerConnectionCount = 4;
+constexpr Duration kExitTimeout = std::chrono::seconds(15);
 constexpr Duration kConnectionIdleTimeout = std::chrono::seconds(10);
 
 HttpResponse make_unauthenticated_response(std::string_view message) {
@@ -121,13 +123,8 @@ class ApiService::Worker {
                                       service_.group_);
   }
 
-  // Each operation that waits without a timeout reports its progress.
   void handle_notice(NoticeKind kind, std::string_view text) {
-    if (kind == NoticeKind::kWarning) {
-      warnings_.emplace_back(text);
-    } else if (service_.is_stopping_) {
-      throw CommandError(EAGAIN, "the API process is exiting");
-    }
+    if (kind == NoticeKind::kWarning) warnings_.emplace_back(text);
   }
 
   ApiService& service_;
@@ -155,7 +152,8 @@ void ApiService::handle_request(HttpRequest request, HttpResponder respond) {
   const std::scoped_lock lock(mutex_);
   jobs_.push_back({std::move(request), *credential, std::move(respond)});
   job_condition_.notify_one();
-  if (jobs_.size() <= idle_worker_count_ || workers_.size() == kMaxWorkerCount) return;
+  if (jobs_.size() + busy_worker_count_ <= workers_.size() || workers_.size() == kMaxWorkerCount)
+    return;
   try {
     workers_.emplace_back([this] { run_worker(); });
   } catch (const std::system_error& error) {
@@ -164,38 +162,46 @@ void ApiService::handle_request(HttpRequest request, HttpResponder respond) {
   }
 }
 
+// A rollback or a change of policy may wait without a timeout, and is safe to interrupt.
 void ApiService::stop_handling() {
-  {
-    const std::scoped_lock lock(mutex_);
-    is_stopping_ = true;
-    jobs_.clear();
-  }
+  std::unique_lock lock(mutex_);
+  is_stopping_ = true;
+  jobs_.clear();
   job_condition_.notify_all();
+  if (!job_condition_.wait_for(lock, kExitTimeout, [this] { return busy_worker_count_ == 0; })) {
+    fmt::print(stderr, "exiting with {} unfinished requests\n", busy_worker_count_);
+    std::_Exit(EXIT_FAILURE);
+  }
+  lock.unlock();
   workers_.clear();
 }
 
 void ApiService::run_worker() {
   Worker worker(*this);
   const auto has_event = [this] { return is_stopping_ || !jobs_.empty(); };
-  for (std::unique_lock lock(mutex_);; lock.lock()) {
-    ++idle_worker_count_;
-    if (worker.has_connections()) {
-      job_condition_.wait_for(lock, kConnectionIdleTimeout, has_event);
-    } else {
-      job_condition_.wait(lock, has_event);
-    }
-    --idle_worker_count_;
-    if (is_stopping_) return;
+  std::unique_lock lock(mutex_);
+  while (!is_stopping_) {
     if (jobs_.empty()) {
-      lock.unlock();
-      worker.close_connections();
+      if (!worker.has_connections()) {
+        job_condition_.wait(lock, has_event);
+      } else if (!job_condition_.wait_for(lock, kConnectionIdleTimeout, has_event)) {
+        lock.unlock();
+        worker.close_connections();
+        lock.lock();
+      }
       continue;
     }
     const Job job = std::move(jobs_.front());
     jobs_.pop_front();
+    ++busy_worker_count_;
     lock.unlock();
-    job.respond(worker.execute_job(job));
+    HttpResponse response = worker.execute_job(job);
+    lock.lock();
+    // Before the response, so that the client's next request starts no further worker.
+    --busy_worker_count_;
+    job.respond(std::move(response));
   }
+  job_condition_.notify_all();
 }
 
 }  // namespace symblock

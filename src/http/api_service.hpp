@@ -2,7 +2,6 @@
 // It has no key of its own: a request's token is the key of its connection to a controller.
 #pragma once
 
-#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <mutex>
@@ -41,8 +40,8 @@ class ApiService final : public HttpHandler {
   std::mutex mutex_;
   std::condition_variable job_condition_;
   std::deque<Job> jobs_;  // At most one for each connection of the server.
-  size_t idle_worker_count_ = 0;
-  std::atomic<bool> is_stopping_ = false;
+  size_t busy_worker_count_ = 0;
+  bool is_stopping_ = false;
   std::vector<std::jthread> workers_;  // Started when they are needed.
 };
 

@@ -1,5 +1,6 @@
 #include "http/paging.hpp"
 #include "management/command_error.hpp"
+#include "management/rollback_operations.hpp"
 #include "management/snapshot_operations.hpp"
 #include "map/snapshot_names.hpp"
 
@@ -39,6 +40,13 @@ Json handle_snapshot_change(ApiCall& call) {
   return call.describe_change();
 }
 
+template <auto kApplyChange>
+Json handle_rollback_change(ApiCall& call) {
+  kApplyChange(call.connection,
+               {call.get_names(), call.get_flag("accept_data_loss"), call.get_flag("detach")});
+  return call.describe_change();
+}
+
 }  // namespace
 
 void add_snapshot_routes(ApiRoutes& routes) {
@@ -64,7 +72,18 @@ void add_snapshot_routes(ApiRoutes& routes) {
       {"POST", "/v1/snapshots/{name}/hold", "holdSnapshot", "Protect a snapshot from deletion",
        kOperator, kObject, {name}, handle_snapshot_change<hold_snapshots>},
       {"POST", "/v1/snapshots/{name}/release", "releaseSnapshot", "End a snapshot's hold",
-       kOperator, kObject, {name}, handle_snapshot_change<release_snapshots>}});
+       kOperator, kObject, {name}, handle_snapshot_change<release_snapshots>},
+      {"POST", "/v1/rollbacks", "rollBackVolumes", "Return volumes to the contents of snapshots",
+       kOperator, kObject,
+       {{"names", kStrings, "The snapshots, each as VOLUME@NAME", true},
+        {"accept_data_loss", kBoolean, "Discard every write since the snapshots"},
+        {"detach", kBoolean, "Even if the volumes are attached"}},
+       handle_rollback_change<roll_back_volumes>},
+      {"POST", "/v1/volumes/{name}/reopen", "reopenVolume", "Give up a rollback that cannot finish",
+       kOperator, kObject,
+       {{"name", kString, "The volume", true},
+        {"accept_data_loss", kBoolean, "Although it may be half restored"}},
+       handle_rollback_change<reopen_volumes>}});
   // clang-format on
 }
 

@@ -1,7 +1,6 @@
 #include "management/administrator_operations.hpp"
 
-#include <fmt/chrono.h>
-
+#include "base/wall_clock.hpp"
 #include "management/command_error.hpp"
 #include "map/administrators.hpp"
 #include "map/map_check.hpp"
@@ -22,10 +21,9 @@ std::string_view get_audit_outcome(const AuditEntry& entry) {
 }
 
 Json describe_audit_entry(const AuditEntry& entry) {
-  const auto seconds = static_cast<std::time_t>(entry.time / std::nano::den);
   const bool is_done = entry.error.code == 0;
   return {{"id", entry.id},
-          {"time", fmt::format("{:%FT%TZ}", fmt::gmtime(seconds))},
+          {"time", format_wall_time(entry.time)},
           {"administrator", entry.administrator_name},
           {"request", entry.request},
           {"outcome", get_audit_outcome(entry)},

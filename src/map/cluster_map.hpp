@@ -397,6 +397,8 @@ struct Schedule {
   uint64_t last_run_time = 0;     // The creation_time of its last snapshot that was closed, or 0.
   uint32_t skipped_volume_count = 0;  // Those that its last snapshot lacks.
   uint32_t unpruned_count = 0;        // Expirations since it last raised Volume::prune_version.
+
+  friend bool operator==(const Schedule&, const Schedule&) = default;
 };
 
 // A map version for each kind of loss (map/data_loss.hpp).
@@ -460,6 +462,8 @@ struct Administrator {
   AdminRole role = AdminRole::kViewer;
   MapVersion creation_version = 0;
   AdministratorId creator_id = 0;  // 0 if the cluster key created it.
+
+  friend bool operator==(const Administrator&, const Administrator&) = default;
 };
 
 struct Session {

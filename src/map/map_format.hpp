@@ -36,6 +36,8 @@ template <typename Entry>
 struct TableChange {
   std::vector<Entry> entries;  // New or replaced.
   std::vector<decltype(Entry::id)> erased_ids;
+
+  friend bool operator==(const TableChange&, const TableChange&) = default;
 };
 
 struct BaseSliceChange {
@@ -44,6 +46,8 @@ struct BaseSliceChange {
 };
 
 struct MapChange {
+  static constexpr size_t kRequiredFieldCount = 10;
+
   ClusterSettings settings;
   TableChange<Node> nodes;
   TableChange<Volume> volumes;

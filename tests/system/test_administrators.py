@@ -185,7 +185,10 @@ def test_audit_log_has_each_change_once_through_the_loss_of_controllers(cluster)
 
 def test_refusals_beyond_a_rate_are_only_counted(start_cluster):
     cluster = start_cluster(controllers=1)
-    path = create_administrator(cluster, "monitor", "viewer")
+    path = create_administrator(cluster, "alice", "operator")
     for _ in range(130):
         cluster.run_command("balancer", "pause", "--config", path, expected_status=1)
-    assert 100 <= len(list_audit(cluster, "--administrator", "monitor", "--limit", 200)) < 130
+    cluster.run_command("volume", "create", "disk", "--size", "1M", "--config", path)
+    entries = cluster.run_query("audit", "list", "--administrator", "alice", "--limit", 200)
+    assert 100 < len(entries) < 130
+    assert sum(1 + entry["omitted_refusal_count"] for entry in entries) == 131

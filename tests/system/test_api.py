@@ -15,6 +15,7 @@ from harness.api import ApiClient
 from test_administrators import ROLES
 from volume_data import BLOCK_SIZE, MIB, assert_contents, create_filled_volume, open_disk
 
+SCHEDULE = {"name": "hourly", "interval_seconds": 3600, "keep_count": 2}
 # They succeed in this order. Each has the lowest role that may send it.
 ROUTE_CALLS = [
     ("viewer", "GET /v1/openapi.json", None),
@@ -31,7 +32,13 @@ ROUTE_CALLS = [
     ("operator", "POST /v1/snapshots/disk@first/clone", {"name": "clone"}),
     ("operator", "POST /v1/snapshots/disk@first/hold", None),
     ("operator", "POST /v1/snapshots/disk%40first/release", None),
+    ("operator", "POST /v1/rollbacks", {"names": ["disk@first"], "accept_data_loss": True}),
+    ("operator", "POST /v1/volumes/disk/reopen", None),
     ("operator", "DELETE /v1/snapshots/disk@first", None),
+    ("operator", "POST /v1/schedules", SCHEDULE | {"volumes": ["clone"]}),
+    ("operator", "PATCH /v1/schedules/hourly", {"keep_count": 3}),
+    ("viewer", "GET /v1/schedules", None),
+    ("operator", "DELETE /v1/schedules/hourly", None),
     ("operator", "POST /v1/hosts", {"name": "web"}),
     ("operator", "POST /v1/hosts/web/grants", {"volumes": ["disk"]}),
     ("viewer", "GET /v1/hosts", None),
@@ -128,6 +135,8 @@ def test_routes_have_the_guards_of_the_commands(cluster, client):
             ("DELETE /v1/volumes/disk?accept_data_loss=true&with_snapshots=true", None, "detach"),
             ("DELETE /v1/volumes/disk?accept_data_loss=true&detach=true", None, "with_snapshots"),
             ("POST /v1/volumes/disk/resize", {"size_bytes": 1 << 50}, "allow_large_growth"),
+            ("POST /v1/rollbacks", {"names": ["disk@first"], "detach": True}, "accept_data_loss"),
+            ("POST /v1/rollbacks", {"names": ["disk@first"], "accept_data_loss": True}, "detach"),
             ("DELETE /v1/hosts/web?detach=false", None, "detach")]:
         status, value = client.send_request(*line.split(), body)
         assert (status, value["error"]["parameters"]) == (409, [parameter]), line
@@ -146,6 +155,7 @@ def test_a_repeated_creation_differs_from_a_conflict(cluster, client):
             ("/v1/snapshots", {"names": ["a@first"], "durable": True},
              {"names": ["a@first", "b@first"]}),
             ("/v1/snapshots/a@first/clone", {"name": "clone"}, {"name": "b"}),
+            ("/v1/schedules", SCHEDULE | {"volumes": ["a"]}, {"volumes": ["a", "b"]}),
             ("/v1/hosts", {"name": "web"}, {"nqn": "nqn.web"})]:
         status, created = client.send_request("POST", path, body)
         assert status == 201

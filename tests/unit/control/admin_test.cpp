@@ -55,6 +55,26 @@ TEST_F(AdminTest, RequestsTakeEffectOnceDespiteUnknownOutcomes) {
     EXPECT_NE(client_store.get_map()->find_volume(name), nullptr);
   }
   EXPECT_LT(database.get_contents().deltas.size(), get_map().version / 2);
+  database.get_options().timeout_probability = 0;
+  const auto entries = run_request({.operation = kReadAuditLog, .ids = {1, 100}})->audit_entries;
+  ASSERT_EQ(entries.size(), 40);
+  for (const AuditEntry& entry : entries) {
+    EXPECT_THAT(entry.request, HasSubstr(fmt::format("\"volume-{}\"", entry.id)));
+  }
+}
+
+TEST_F(AdminTest, RefusesAuditReadsBeyondItsLimits) {
+  start_cluster();
+  EXPECT_EQ(get_error_code(run_request({.operation = kReadAuditLog, .ids = {1, UINT64_MAX}})),
+            EINVAL);
+  std::vector<std::optional<Result<AdminReply>>> replies(100);
+  for (auto& reply : replies) submit({.operation = kReadAuditLog, .ids = {1, 2}}, 60s, reply);
+  std::vector<int> codes;
+  for (const auto& reply : replies) {
+    ASSERT_TRUE(wait_until([&] { return reply.has_value(); }));
+    codes.push_back(get_error_code(reply.value()));
+  }
+  EXPECT_THAT(codes, testing::AllOf(testing::Contains(0), testing::Contains(EAGAIN)));
 }
 
 TEST_F(AdminTest, MetricsNeedNeitherTheDatabaseNorEveryNode) {

@@ -44,6 +44,12 @@ ByteBuffer Channel::take_message_buffer(ByteSpan body) {
   return static_cast<ChannelState&>(*this).assembler.take_buffer(body.data());
 }
 
+size_t Channel::measure_output() const {
+  const size_t size = output_ != nullptr ? output_->get_unsent_size() : held_output_.size();
+  may_have_output_ = size != 0;
+  return size;
+}
+
 size_t Channel::get_unsent_segment_size() const { return segment_link_->get_unsent_size(); }
 
 ChannelState::ChannelState(MessengerCore& owner, ChannelId id, const MapReference& adopted_map,
@@ -64,7 +70,6 @@ void ChannelState::prefetch_state(PrefetchStage stage) const {
   DatagramRequester::prefetch_link(*this);
   DatagramResponder::prefetch_link(*this);
   __builtin_prefetch(limits.host_usage);
-  __builtin_prefetch(output_);
   __builtin_prefetch(context);
 }
 
@@ -76,6 +81,7 @@ void ChannelState::mark_established() {
   output_ = connection.get();
   const ByteBuffer held_output = std::move(held_output_);
   if (!held_output.empty()) {
+    may_have_output_ = true;
     store_bytes(output_->append_output(held_output.size()), held_output.get_bytes());
   }
 }

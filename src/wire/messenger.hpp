@@ -99,8 +99,9 @@ class Channel {
   [[nodiscard]] const Identity& get_peer() const { return peer_; }
   // The version that both ends have agreed on. Valid once established.
   [[nodiscard]] uint32_t get_protocol_version() const { return protocol_version_; }
+  // Without the requests and replies that are datagrams, of which there are only a few.
   [[nodiscard]] size_t get_unsent_size() const {
-    return (output_ != nullptr ? output_->get_unsent_size() : held_output_.size()) +
+    return (may_have_output_ ? measure_output() : 0) +
            (segment_link_ != nullptr ? get_unsent_segment_size() : 0);
   }
   // Returns the bytes of all ordered input so far, including an incomplete frame.
@@ -160,6 +161,7 @@ class Channel {
   // Appends to `output`, or to held_output_ if that is null.
   std::byte* begin_frame(Connection* output, MessageType type, size_t body_size) {
     finish_frame();
+    may_have_output_ = true;
     const size_t frame_size = get_frame_header_size(type) + body_size;
     return store_frame_header(
         output != nullptr ? output->append_output(frame_size) : append_held_output(frame_size),
@@ -179,6 +181,7 @@ class Channel {
     store_frame_checksums(std::exchange(unfinished_frame_, {}), checksum_limit);
   }
   std::byte* append_held_output(size_t size);
+  [[nodiscard]] size_t measure_output() const;
   [[nodiscard]] size_t get_unsent_segment_size() const;
 
   Connection* output_ = nullptr;         // Null before the handshake and after the close.
@@ -191,6 +194,8 @@ class Channel {
   bool is_outgoing_ = false;
   bool is_established_ = false;
   bool is_closed_ = false;
+  // While it is false, datagrams cause no CPU cache miss in the connection.
+  mutable bool may_have_output_ = false;
   uint32_t protocol_version_ = 0;
   Identity peer_;
   ByteBuffer held_output_;

@@ -387,11 +387,15 @@ std::byte* RequestAdmission::send_reply(const ReplyTarget& target, IoReply reply
                          target.is_write != 0 && reply.status == IoStatus::kOk && body_size == 0 &&
                          is_rule_enabled("relay_shard_times");
   if (has_times) body_size = times.get_encoded_size();
-  // A short reply has no paid memory: it would keep the next request of the full size from fitting.
-  budget_.add_memory(account, body_size < kBlockSize ? MemoryClass::kNone : memory_class,
-                     MemoryBudget::kOutput, kReplyFrameSize + static_cast<uint32_t>(body_size));
   std::byte* body =
       store_value(account.channel.append_reply(target.tag, sizeof(IoReply) + body_size), reply);
+  // A datagram has left by the end of the batch, and each charged account costs a visit at the
+  // tick.
+  if (account.channel.get_unsent_size() != 0) {
+    // A short reply has no paid memory: it would keep the next full-size request from fitting.
+    budget_.add_memory(account, body_size < kBlockSize ? MemoryClass::kNone : memory_class,
+                       MemoryBudget::kOutput, kReplyFrameSize + static_cast<uint32_t>(body_size));
+  }
   if (has_times) times.encode_times(body);
   return body;
 }

@@ -4,6 +4,7 @@
 
 - [Design review](design-review.md)
 - [CPU placement](cpu-placement.md)
+- [What made the slowest 1% of the main job](hosts-on-their-own-cpus.md)
 - [The headline rate on the way to 0.4.0](headline-rate.md)
 - [Large messages without intermediate copies](direct-transfers.md)
 - [The event loop: batches, output buffers and polling](event-loop.md)

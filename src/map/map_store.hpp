@@ -78,7 +78,7 @@ class MapStore {
   mutable MapVersion snapshot_version_ = 0;
 
   // Every event loop reads it at each version. One that slept on a lock would delay its requests
-  // by a millisecond (journal/map-adoption.md). It changes under mutex_.
+  // by a millisecond (journal/hosts-on-their-own-cpus.md). It changes under mutex_.
   std::atomic<MapPointer> map_;
 
   mutable std::mutex mutex_;

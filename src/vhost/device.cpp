@@ -200,6 +200,7 @@ Result<void> Device::set_ring_event(Message& message, uint64_t payload) {
     return {};
   }
   queue.kick_watch = watcher_(event.get(), [this, &queue] {
+    if (queue.ring) queue.ring->prefetch_available_ring();
     queue.may_have_requests = true;
     handle_kick_();
   });

@@ -78,6 +78,13 @@ MutableByteSpan GuestMemory::get_guest_bytes(uint64_t guest_address, uint64_t ma
   return {};
 }
 
+void GuestMemory::prefetch_bytes(uint64_t guest_address) const {
+  for (const auto& [range, mapping] : regions_) {
+    const uint64_t offset = guest_address - range.guest_address;
+    if (offset < range.size) return __builtin_prefetch(&mapping->get_bytes()[offset]);
+  }
+}
+
 void GuestMemory::read_bytes(uint64_t guest_address, MutableByteSpan destination) {
   while (!destination.empty()) {
     const MutableByteSpan source = get_guest_bytes(guest_address, destination.size());

@@ -30,6 +30,8 @@ class GuestMemory {
   // Returns null unless one region has all these addresses of the front end.
   [[nodiscard]] std::byte* find_user_range(uint64_t user_address, uint64_t size) const;
 
+  // Does nothing for an invalid address.
+  void prefetch_bytes(uint64_t guest_address) const;
   // After an error, `destination` may be incomplete.
   void read_bytes(uint64_t guest_address, MutableByteSpan destination);
   // These two start at `offset` of the concatenated `segments`, which must be long enough.

@@ -74,9 +74,8 @@ Result<void> Virtqueue::recover_state(uint16_t base_index) {
 
 std::optional<uint16_t> Virtqueue::find_next_head() {
   if (has_recovered_chains()) return recovered_heads_.back();
-  if (available_index_ == available_end_) {
-    available_end_ = load_ring_field(available_ring_, kRingIndexOffset);
-  }
+  const bool needs_entries = available_index_ == available_end_;
+  if (needs_entries) available_end_ = load_ring_field(available_ring_, kRingIndexOffset);
   if (available_index_ == available_end_ && has_event_index_) {
     store_used_field(get_used_entry_offset(size_), available_index_);
     // The guest either sees that store and kicks, or its request is seen here.
@@ -90,8 +89,19 @@ std::optional<uint16_t> Virtqueue::find_next_head() {
                                     available_count + unpublished_count_));
     return std::nullopt;
   }
+  if (needs_entries && available_count > 1) prefetch_chains();
   return load_ring_field(available_ring_,
                          get_available_entry_offset(available_index_ & (size_ - 1)));
+}
+
+// Another core has just written them, and each step of a chain would wait for its own cache miss.
+void Virtqueue::prefetch_chains() const {
+  for (uint16_t index = available_index_; index != available_end_; ++index) {
+    const uint16_t head =
+        load_ring_field(available_ring_, get_available_entry_offset(index & (size_ - 1)));
+    memory_.prefetch_bytes(
+        load_value<uint64_t>(descriptors_ + (head & (size_ - 1)) * sizeof(vring_desc)));
+  }
 }
 
 bool Virtqueue::read_next_chain(DescriptorChain& chain) {

@@ -36,6 +36,8 @@ class Virtqueue {
   // it continues at `base_index` of the available ring. Fails if they are unknown.
   Result<void> recover_state(uint16_t base_index);
 
+  // Call it as early as possible before read_next_chain.
+  void prefetch_available_ring() const { __builtin_prefetch(available_ring_); }
   // Reads the next request without taking it. If it returns false, the guest will send a kick for
   // the next one, or the memory has an error.
   bool read_next_chain(DescriptorChain& chain);
@@ -52,6 +54,7 @@ class Virtqueue {
 
  private:
   std::optional<uint16_t> find_next_head();
+  void prefetch_chains() const;
   void read_descriptors(DescriptorChain& chain);
   void store_used_field(size_t offset, uint16_t value);
   void log_used_write(size_t offset, size_t size);

@@ -25,8 +25,7 @@ struct DeviceQueue {
   FileDescriptor kick_event;
   FileDescriptor call_event;
   std::unique_ptr<Registration> kick_watch;
-  std::optional<Virtqueue> ring;            // Set while the queue is started.
-  std::optional<Timestamp> interrupt_time;  // Since when the guest has needed an interrupt.
+  std::optional<Virtqueue> ring;  // Set while the queue is started.
   bool is_enabled = false;
   bool is_stopping = false;        // It only finishes the requests that it has taken.
   bool may_have_requests = false;  // Otherwise the guest sends a kick for the next one.

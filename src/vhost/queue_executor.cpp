@@ -7,7 +7,6 @@ namespace symblock::vhost {
 namespace {
 
 constexpr uint32_t kMaxPassRequestCount = 256;
-constexpr Duration kMaxInterruptDelay = std::chrono::microseconds(100);
 
 }  // namespace
 
@@ -33,7 +32,7 @@ void QueueExecutor::release_device() {
   pool_.close_account(account_);
 }
 
-QueueExecutor::Step QueueExecutor::process_queues(bool is_thread_busy) {
+QueueExecutor::Step QueueExecutor::process_queues() {
   std::deque<DeviceQueue>& queues = device_->get_queues();
   Step step = Step::kIdle;
   uint32_t remaining_count = kMaxPassRequestCount;
@@ -47,23 +46,9 @@ QueueExecutor::Step QueueExecutor::process_queues(bool is_thread_busy) {
     if (++first_queue_index_ == queues.size()) first_queue_index_ = 0;
   }
   for (DeviceQueue& queue : queues) {
-    if (queue.ring && !publish_completions(queue, is_thread_busy)) step = Step::kContinue;
+    if (queue.ring && queue.ring->publish_used_chains()) queue.notify_guest();
   }
   return step;
-}
-
-// Waking the guest costs as much as half a request (journal/vhost-user.md).
-bool QueueExecutor::publish_completions(DeviceQueue& queue, bool is_thread_busy) {
-  const Timestamp now = reactor_.get_time();
-  if (queue.ring->publish_used_chains() && !queue.interrupt_time) queue.interrupt_time = now;
-  if (!queue.interrupt_time) return true;
-  if (is_thread_busy && !queue.ring->is_idle() &&
-      now - *queue.interrupt_time < kMaxInterruptDelay) {
-    return false;
-  }
-  queue.interrupt_time.reset();
-  queue.notify_guest();
-  return true;
 }
 
 QueueExecutor::Step QueueExecutor::start_requests(DeviceQueue& queue, uint32_t& remaining_count) {

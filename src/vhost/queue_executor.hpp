@@ -21,7 +21,7 @@ class QueueExecutor final : private AttachedVolume::Handler {
  public:
   enum class Step : uint8_t {
     kIdle,         // Until the next kick or call of `schedule`.
-    kContinue,     // Call again without sleeping, after other connections have run.
+    kContinue,     // It has stopped to let other connections run.
     kNeedsMemory,  // Call again after each batch.
   };
 
@@ -31,16 +31,13 @@ class QueueExecutor final : private AttachedVolume::Handler {
   // Requires that no request is unfinished, or that the client has been destroyed.
   ~QueueExecutor() override;
 
-  // Starts the available requests, and shows the finished ones to the guest. A busy thread lets
-  // more of them share an interrupt.
-  Step process_queues(bool is_thread_busy);
+  // Starts the available requests, and shows the finished ones to the guest.
+  Step process_queues();
   // The device is not used any more. Submitted requests still complete.
   void release_device();
 
  private:
   Step start_requests(DeviceQueue& queue, uint32_t& remaining_count);
-  // Returns false if it has delayed an interrupt.
-  bool publish_completions(DeviceQueue& queue, bool is_thread_busy);
   // Of chain_. Returns false if it has not taken the request.
   bool start_request(DeviceQueue& queue);
   void return_chain(DeviceQueue& queue, uint16_t head, std::span<const Segment> segments,

@@ -43,9 +43,9 @@ VhostConnection::VhostConnection(const WorkerContext& context, FileDescriptor so
 
 void VhostConnection::schedule() { context_.schedule_connection(*this); }
 
-void VhostConnection::resume(bool is_thread_busy) {
+void VhostConnection::resume() {
   if (transport_) {
-    if (const Result<void> served = serve_front_end(is_thread_busy); !served) close(served.error());
+    if (const Result<void> served = serve_front_end(); !served) close(served.error());
   }
   if (transport_ || (volume_ != nullptr && !volume_->is_drained())) return;
   executor_.reset();
@@ -53,7 +53,7 @@ void VhostConnection::resume(bool is_thread_busy) {
   opener_.close(close_reason_);
 }
 
-Result<void> VhostConnection::serve_front_end(bool is_thread_busy) {
+Result<void> VhostConnection::serve_front_end() {
   if (has_socket_event_ && transport_->socket.is_closed_by_peer()) {
     return make_disconnection_error();
   }
@@ -63,7 +63,7 @@ Result<void> VhostConnection::serve_front_end(bool is_thread_busy) {
   }
   if (result) result = handle_messages();
   if (result && executor_) {
-    const QueueExecutor::Step step = executor_->process_queues(is_thread_busy);
+    const QueueExecutor::Step step = executor_->process_queues();
     if (step == QueueExecutor::Step::kContinue) schedule();
     if (step == QueueExecutor::Step::kNeedsMemory) context_.defer_connection(*this);
     // It may have been waiting for the requests that were just published.

@@ -36,8 +36,8 @@ class VhostConnection final : public boost::intrusive::list_base_hook<
  public:
   VhostConnection(const WorkerContext& context, FileDescriptor socket, SocketTarget target);
 
-  // Does whatever has become possible. The argument is for QueueExecutor::process_queues.
-  void resume(bool is_thread_busy);
+  // Does whatever has become possible.
+  void resume();
   // Call it once per FrontEndOptions::check_interval.
   void handle_tick();
 
@@ -59,7 +59,7 @@ class VhostConnection final : public boost::intrusive::list_base_hook<
 
   void schedule();
   // Each of these fails if the connection must close.
-  Result<void> serve_front_end(bool is_thread_busy);
+  Result<void> serve_front_end();
   Result<void> open_volume();
   Result<void> probe_front_end();
   Result<void> handle_messages();

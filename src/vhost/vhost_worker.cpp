@@ -7,8 +7,6 @@ namespace {
 
 // Per tick, so that a front end cannot flood the log.
 constexpr size_t kMaxLoggedProblemCount = 64;
-// A batch with this many events shows that the thread limits the rate.
-constexpr size_t kMinBusyEventCount = 16;
 
 }  // namespace
 
@@ -55,7 +53,6 @@ void VhostWorker::accept(FileDescriptor socket, SocketTarget target) {
 
 // The hook may already have run in this batch, so a posted task makes sure of another one.
 void VhostWorker::schedule_connection(VhostConnection& connection) {
-  ++event_count_;
   if (!connection.is_linked()) due_connections_.push_back(connection);
   if (std::exchange(is_wakeup_posted_, true)) return;
   context_.reactor.post([this, owner = std::weak_ptr(lifetime_)] {
@@ -64,15 +61,13 @@ void VhostWorker::schedule_connection(VhostConnection& connection) {
 }
 
 void VhostWorker::resume_connections() {
-  const bool is_busy = event_count_ >= kMinBusyEventCount;
   ConnectionList connections;
   connections.swap(due_connections_);
   while (!connections.empty()) {
     VhostConnection& connection = connections.front();
     connections.pop_front();
-    connection.resume(is_busy);
+    connection.resume();
   }
-  event_count_ = 0;
 }
 
 void VhostWorker::handle_tick() {

@@ -31,7 +31,6 @@ class VhostWorker {
   const WorkerContext context_;
   std::list<VhostConnection> connections_;
   ConnectionList due_connections_;
-  size_t event_count_ = 0;  // Mostly kicks and completions, since the last batch.
   bool is_wakeup_posted_ = false;
   std::set<std::string> problems_;  // Since the last tick.
   const std::shared_ptr<void> lifetime_ = std::make_shared<char>();

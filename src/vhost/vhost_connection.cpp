@@ -158,8 +158,9 @@ void VhostConnection::handle_tick() {
     }
   } else if (!transport_->message && now - message_time_ >= context_.options.check_interval) {
     // Some versions of QEMU would handle the notice in the middle of another exchange.
-    const uint64_t size = volume_->get_status().size;
-    if (size != 0) transport_->device.announce_size(size);
+    const MapPointer map = context_.store.get_map();
+    const Volume* volume = map->find_volume(opener_.get_target().volume_id);
+    if (volume != nullptr) transport_->device.announce_size(volume->size);
   }
 }
 

@@ -203,6 +203,19 @@ def test_write_in_a_paused_agent_replaces_no_later_one(cluster, directory):
     assert FrontEnd(directory, "disk").start_queue().read(0, BLOCK_SIZE) == NEW_BLOCK
 
 
+def test_fenced_host_cannot_write(cluster, directory, tmp_path):
+    config_path = cluster.create_host("db-1", "disk")
+    with run_agent(config_path, "--vhost-user-dir", tmp_path / "sockets"):
+        guest = FrontEnd(tmp_path / "sockets", "disk").start_queue()
+        assert guest.execute(vhost.WRITE, 0, NEW_BLOCK) == vhost.STATUS_OK
+        cluster.run_command("host", "fence", "db-1")
+        head = guest.add_request(vhost.WRITE, 0, OLD_BLOCK)
+        guest.send_kick()
+        guest.wait_for_close()
+        assert head not in guest.list_used_heads()
+        assert read_first_block(cluster) == NEW_BLOCK
+
+
 def fence_host(cluster):
     cluster.run_command("host", "fence", "db-1")
     write_first_block(cluster, NEW_BLOCK)

@@ -24,3 +24,36 @@ Two behaviors of QEMU 7.2 came from reading its source:
   A destination that finds it ahead of its own index refuses the guest.
 
 An agent that restarts while the guest is paused still loses that QEMU for good, which a run under libvirt confirmed. No server can prevent that.
+
+## Speed
+
+[The results](../docs/performance.md#vhost-user-blk-against-nbd) are 1.8 to 2.0 times NBD's rate for 4 KiB requests, so the target is met only with one volume.
+The first version had 1.65 with one volume and 1.8 with 32. With 32, its profile had 15% for waking the guest, 14% for copies, and 7.5% for cache misses in the ring
+and its descriptors. Most of the rest is the path to the controllers, which NBD has too. The table has single runs of 3 s, in k ops/s.
+
+| Change, by itself | 1 volume | 4 volumes, depth 32 | 32 volumes, twice | Verdict |
+|---|---|---|---|---|
+| None | 453 | 213 | 297, 348 | |
+| Prefetch the ring at a kick, and the chains of all new requests | 492 | 235 | 366, 361 | Kept: ahead in all four pairs, by 4 to 23%, although repeated runs differ by up to 17%. |
+| A busy thread delays an interrupt by up to 100 µs while the queue has unfinished requests | 430 | 220 | 328, 312 | Dropped |
+| The same, by up to 300 µs | 397 | | 354, 345 | Dropped |
+
+The delay was the obvious answer to the profile, and gained nothing consistent: in a closed loop, a later interrupt also delays the next requests. The commit
+"Delay a guest's interrupts while the agent is busy" has it. One request at a time takes 71 to 75 µs, against 85 to 90 over NBD.
+With `mixed`, whose requests have up to 1 MiB, the gain is 1.3. That load was not profiled.
+
+## A migration that corrupted its guest
+
+The guest test once ended with a corrupted list in the migrated kernel. Comparing both guests' memory before the destination starts showed the cause.
+
+| Disk | Memory | Migrations with differing pages |
+|---|---|---|
+| A file, without symblock | 256 MiB | 12 of 24 |
+| vhost-user-blk | 256 MiB | 7 of 24 |
+| vhost-user-blk | 8 KiB more | 0 of 24 |
+
+Without KVM, QEMU before 9.0 does not reset its TLBs when it clears dirty bits of an aligned block, so it misses the CPUs' own writes. The test now has the unaligned size,
+and makes that comparison.
+
+The comparison at first passed without any dirty log, probably because the guest's kernel clears each page just before a read. The guest now also repeats direct reads into one buffer.
+Without the log, 7 of 12 migrations then differ, and with it none of 12.

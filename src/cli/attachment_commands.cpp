@@ -34,7 +34,7 @@ void add_detach_command(CLI::App& noun, CommandOptions& client) {
     print_json({{"map_version", connection.get_map()->version}, {"marks", describe_marks(marks)}});
   };
   CLI::App& command = add_client_command(
-      noun, "detach", "Erase the marks of NBD clients that were interrupted and have been stopped",
+      noun, "detach", "Erase the marks of clients that were interrupted and have been stopped",
       client, detach_clients);
   command.add_flag("--deleted", *selects_deleted, "Select all deleted volumes and snapshots")
       ->excludes(

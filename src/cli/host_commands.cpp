@@ -75,7 +75,7 @@ void add_host_option(CLI::App& command, AdminRequest& request) {
 
 void add_host_detach_flag(CLI::App& command, AdminRequest& request) {
   command.add_flag("--detach", request.detaches_clients,
-                   "The host's old NBD clients are stopped: erase the marks that refuse new ones");
+                   "The host's old clients are stopped: erase the marks that refuse new ones");
 }
 
 void write_client_file(ClusterConnection& connection, const AdminRequest& request,

@@ -71,14 +71,14 @@ MarkList detach_names(ClusterConnection& connection, const std::vector<std::stri
   for (const Attachment* attachment : attachments) export_names.insert(attachment->export_name);
   for (const std::string& name : names) {
     if (map->find_volume(name) != nullptr || export_names.contains(name)) continue;
-    throw_error(make_error(ENOENT, "no volume has the name {:?}, and no NBD client has used it",
+    throw_error(make_error(ENOENT, "no volume has the name {:?}, and no client has used it",
                            name.substr(0, kMaxNameSize)));
   }
   MarkList marks = list_marks(*map, attachments);
   std::erase_if(marks, [](const InterruptionMark& mark) { return mark.is_connected; });
   if (marks.empty() && !attachments.empty()) {
     throw_error(make_error(EBUSY,
-                           "nothing was detached: an NBD client of {:?} is still connected; {}",
+                           "nothing was detached: a client of {:?} is still connected; {}",
                            get_client_name(*map, *attachments.front()),
                            describe_detachment(*map, *attachments.front())));
   }

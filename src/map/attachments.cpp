@@ -225,7 +225,7 @@ std::string describe_detachment(const ClusterMap& map, const Attachment& attachm
     text += fmt::format(", and run 'symblock volume detach {}'", attachment.export_name);
   }
   if (is_interrupted(map, attachment)) return text;
-  return fmt::format("{}; if its NBD server is gone, first run 'symblock session close' for {:?}",
+  return fmt::format("{}; if its server is gone, first run 'symblock session close' for {:?}",
                      text, map.find_session(attachment.session_id)->owner_name);
 }
 
@@ -257,7 +257,7 @@ Result<void> check_names_unreserved(const ClusterMap& map, std::span<const std::
   for (const auto& [id, attachment] : *map.attachments) {
     if (attachment.volume_id == volume_id || !name_set.contains(attachment.export_name)) continue;
     return make_error(EBUSY,
-                      "name {:?} is in use: an NBD client of {:?} opened another volume by it, and "
+                      "name {:?} is in use: a client of {:?} opened another volume by it, and "
                       "would reach this one if it reconnected; {}",
                       attachment.export_name, get_client_name(map, attachment),
                       describe_detachment(map, attachment));

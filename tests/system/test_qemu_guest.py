@@ -6,6 +6,7 @@ import socket
 import subprocess
 import tempfile
 import urllib.parse
+import zlib
 from pathlib import Path
 
 from harness import wait_until
@@ -15,6 +16,9 @@ from vhost_front_end import wait_for_socket
 from volume_data import BLOCK_SIZE, MIB, TOOL_TIMEOUT_SECONDS, assert_contents, run_tool
 
 MODULE_NAMES = ["virtio_pci", "virtio_blk"]
+# Without KVM, QEMU before 9.0 can miss a CPU's writes during a migration if the size of the memory
+# is a multiple of 256 KiB (journal/vhost-user.md).
+MIGRATED_MEMORY_SIZE = "262152K"
 
 
 class Guest:
@@ -75,11 +79,19 @@ def move_kernel_to_volume(command, uri, image_path):
     return command[:command.index("-kernel")]
 
 
-def has_inflight_request(qemu_process):
+def read_memory_files(guest, name):
+    return [path.read_bytes() for path in Path(f"/proc/{guest.process.pid}/fd").iterdir()
+            if name in str(path.resolve())]
+
+
+def has_inflight_request(guest):
     """Reads the entries of QEMU's in-flight tables, which follow a header of 32 bytes."""
-    return any(any(path.read_bytes()[32:])
-               for path in Path(f"/proc/{qemu_process.pid}/fd").iterdir()
-               if "symblock-inflight" in str(path.resolve()))
+    return any(any(table[32:]) for table in read_memory_files(guest, "symblock-inflight"))
+
+
+def hash_guest_memory(guest):
+    [memory] = read_memory_files(guest, "memory-backend")
+    return zlib.crc32(memory)
 
 
 @contextlib.contextmanager
@@ -88,8 +100,9 @@ def start_vhost_guest(command, socket_directory, console_path):
     for name in ("guest", "boot"):
         wait_for_socket(socket_directory, name)
     monitor, qemu_end = socket.socketpair()
-    command = [*command, "-smp", "2", "-machine", "memory-backend=memory",
-               "-object", "memory-backend-memfd,id=memory,size=256M,share=on",
+    command = [*command, "-smp", "2", "-m", MIGRATED_MEMORY_SIZE,
+               "-machine", "memory-backend=memory",
+               "-object", f"memory-backend-memfd,id=memory,size={MIGRATED_MEMORY_SIZE},share=on",
                "-chardev", "socket,id=disk,path=guest.sock,reconnect=1",
                "-device", "vhost-user-blk-pci,chardev=disk,num-queues=2",
                "-chardev", "socket,id=boot,path=boot.sock,reconnect=1",
@@ -106,6 +119,7 @@ def start_vhost_guest(command, socket_directory, console_path):
 
     with monitor, qemu_end, run_qemu(command, console_path, cwd=socket_directory,
                                      pass_fds=[qemu_end.fileno()]) as guest:
+        qemu_end.close()
         execute("qmp_capabilities")
         yield guest, execute
 
@@ -166,7 +180,7 @@ def test_guest_boots_from_vhost_user_and_keeps_its_data(cluster, scratch_directo
         with contextlib.ExitStack() as pauses:
             for name in cluster.get_node_names("pool"):
                 pauses.enter_context(cluster.pause_node(name))
-            wait_until(lambda: has_inflight_request(source.process), "a request of the guest")
+            wait_until(lambda: has_inflight_request(source), "a request of the guest")
             cluster.kill_nodes("agent")
         cluster.run_command("volume", "resize", "guest", "--size", "66M")
         cluster.start_node("agent")
@@ -177,14 +191,21 @@ def test_guest_boots_from_vhost_user_and_keeps_its_data(cluster, scratch_directo
         stack.enter_context(run_agent(cluster.create_host("target", "guest", "boot"),
                                       "--vhost-user-dir", socket_directory))
         stream_uri = f"unix:{stack.enter_context(tempfile.TemporaryDirectory())}/migration"
-        target, _ = stack.enter_context(start_vhost_guest(
-            [*command, "-incoming", stream_uri], socket_directory,
+        target, execute_on_target = stack.enter_context(start_vhost_guest(
+            [*command, "-S", "-incoming", stream_uri], socket_directory,
             scratch_directory / "target.log"))
         execute("migrate", uri=stream_uri)
         wait_until(lambda: execute("query-migrate")["status"] in ("completed", "failed"),
                    "the migration")
         assert execute("query-migrate")["status"] == "completed"
+        wait_until(lambda: execute_on_target("query-status")["status"] == "paused", "its arrival")
+        assert hash_guest_memory(target) == hash_guest_memory(source)
+        execute_on_target("cont")
         target.wait_for_rounds()
         output = target.finish()
         assert "bytes trimmed" in output
         check_file_system(uri, image_path, source.read_console() + output)
+        # A guest that has powered off leaves no mark.
+        wait_until(lambda: json.loads(cluster.run_command(
+            "host", "delete", "target", "--json", expected_status=None).stdout).get("marks") == [],
+            "the end of the target's attachments")

@@ -57,3 +57,11 @@ and makes that comparison.
 
 The comparison at first passed without any dirty log, probably because the guest's kernel clears each page just before a read. The guest now also repeats direct reads into one buffer.
 Without the log, 7 of 12 migrations then differ, and with it none of 12.
+
+## A repeated write takes effect twice
+
+With 40 restarts of the agent under 992,000 requests to 4 MiB, no request failed, and the history checker reported 12 violations. Each was a write that waited across a restart:
+a read saw it, an overlapping write replaced it, and its repetition replaced that one. Both writes were concurrent, and the repeated one was acknowledged last.
+An NBD client's repetition does the same, but the NBD initiator reports an error instead of repeating. Applying it only once would need request IDs that outlast a session.
+Excusing those violations in the test failed, because the same cause also shows as other kinds. The initiator now gives a repeated write new data, and records both attempts.
+The same run, with 38 restarts and 829,000 requests, then had no violation.

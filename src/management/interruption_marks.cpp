@@ -77,8 +77,7 @@ MarkList detach_names(ClusterConnection& connection, const std::vector<std::stri
   MarkList marks = list_marks(*map, attachments);
   std::erase_if(marks, [](const InterruptionMark& mark) { return mark.is_connected; });
   if (marks.empty() && !attachments.empty()) {
-    throw_error(make_error(EBUSY,
-                           "nothing was detached: a client of {:?} is still connected; {}",
+    throw_error(make_error(EBUSY, "nothing was detached: a client of {:?} is still connected; {}",
                            get_client_name(*map, *attachments.front()),
                            describe_detachment(*map, *attachments.front())));
   }

@@ -225,8 +225,8 @@ std::string describe_detachment(const ClusterMap& map, const Attachment& attachm
     text += fmt::format(", and run 'symblock volume detach {}'", attachment.export_name);
   }
   if (is_interrupted(map, attachment)) return text;
-  return fmt::format("{}; if its server is gone, first run 'symblock session close' for {:?}",
-                     text, map.find_session(attachment.session_id)->owner_name);
+  return fmt::format("{}; if its server is gone, first run 'symblock session close' for {:?}", text,
+                     map.find_session(attachment.session_id)->owner_name);
 }
 
 Result<MapVersion> check_attachment(const ClusterMap& map, const Attachment& attachment) {

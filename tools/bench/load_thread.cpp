@@ -140,9 +140,7 @@ void LoadThread::send_request(const RequestPlan& plan, Timestamp intended_time, 
     request.offset = 0;
   } else {
     request.type = RequestType::kWrite;
-    request.write_id = make_write_id(thread_index_, write_count_++);
-    history::generate_payload(request.write_id, request.volume.id, request.offset,
-                              {request.buffer, plan.length});
+    generate_write(request);
   }
 
   request.is_in_flight = true;
@@ -151,6 +149,22 @@ void LoadThread::send_request(const RequestPlan& plan, Timestamp intended_time, 
   const auto session_id = transport_->submit(request, plan);
   request.session_id = session_id.value_or(0);
   if (!session_id) finish_request(request, history::Outcome::kRejected, session_id.error().code);
+}
+
+void LoadThread::generate_write(Request& request) {
+  request.write_id = make_write_id(thread_index_, write_count_++);
+  history::generate_payload(request.write_id, request.volume.id, request.offset,
+                            {request.buffer, request.plan.length});
+}
+
+void LoadThread::renew_write(BlockRequest& block_request) {
+  auto& request = static_cast<Request&>(block_request);
+  runs_.clear();
+  if (history_writer_ != nullptr) {
+    record_operation(request, history::Outcome::kUnknown, 0, history::kNever);
+  }
+  request.invocation_time = read_clock();
+  generate_write(request);
 }
 
 void LoadThread::handle_completion(BlockRequest& block_request, int error) {

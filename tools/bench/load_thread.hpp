@@ -38,7 +38,7 @@ struct Phase {
   uint64_t max_in_flight_bytes = 0;  // The last request may exceed it.
 };
 
-class LoadThread final : private CompletionHandler {
+class LoadThread final : private LoadHandler {
  public:
   // `origin` precedes every request. `history_writer` may be null.
   LoadThread(uint32_t thread_index, std::unique_ptr<Transport> transport, Verifier& verifier,
@@ -66,7 +66,9 @@ class LoadThread final : private CompletionHandler {
     std::vector<uint64_t> floors;
   };
 
+  void renew_write(BlockRequest& block_request) override;
   void handle_completion(BlockRequest& block_request, int error) override;
+  void generate_write(Request& request);
   void finish_request(Request& request, history::Outcome outcome, int error);
   void record_latency(const Request& request, Timestamp now);
   void verify_read(const Request& request);

@@ -41,7 +41,7 @@ class SimulatedAgent {
   bool delivers_events = true;  // Otherwise the agent learns of a close only by asking.
 
  private:
-  std::unique_ptr<Registration> watch_descriptor(int descriptor, Reactor::Task task) {
+  std::unique_ptr<Registration> watch_descriptor(int descriptor, const Reactor::Task& task) {
     return reactor_.add_timer(std::chrono::milliseconds(2), [=, this] {
       pollfd entry{.fd = descriptor, .events = POLLIN};
       if (delivers_events && poll(&entry, 1, 0) == 1) task();

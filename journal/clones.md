@@ -43,9 +43,32 @@ end an `fstrim` at its first inherited extent, before it reaches the blocks that
 A sector that a clone's read shows with an ancestor's write becomes two facts: a durable write of the clone at its creation, and a read of the parent snapshot.
 The existing checks then find a lost tombstone as a stale read, and a wrong parent block as a changed snapshot. Zeros count as inherited unless a trim or a loss may explain them.
 
+## Measurements
+
+A release build with 3 controllers, 3 pool nodes, the agent and fio's NBD engine on 8 cores, on a machine whose other cores were busy. The image had 64 MiB and was cached.
+
+`volume clone` with 1,000 names took 32 to 49 ms in five runs, and 162 ms once with a snapshot that was not durable yet. The clones stored no block.
+In `test_clones.py`, reading 40 clones of one image in full reads less than twice its size from the pool.
+
+| Single runs of 3 s | Volume | Level 1 | Level 2 | Level 8 |
+|---|---|---|---|---|
+| Median of one 4 KiB read at a time | 64 µs | 87 µs | 107 µs | 247 µs |
+| 4 KiB reads a second at depth 64 | 78,000 | 97,000 | 80,000 | 43,000 |
+| Reads of 1 MiB a second at depth 4 | 3,000 | 1,750 | 1,520 | 530 |
+| Longest read through a controller's crash | 24 ms | 25 ms | | 32 ms |
+
+The rate of the volume itself varied from 78,000 to 119,000 between runs, so the second row shows no difference for the first levels.
+
+**The cache of inherited bitmaps** by itself lowers that median at level 1 from 140-167 µs to 81-88 µs, in three alternating pairs of runs. It changed neither rate measurably.
+Sharing the replies of equal reads was not measured by itself.
+
+A volume that is no clone tests a flag for each request and each record, and an empty table in the pool. That cost was not measured.
+
 ## What failed
 
 - **A rebuild lost a purged parent's blocks,** in 3 of the first 360 seeds. The source listed a block's newest entry, and the purge dropped that entry as soon as the target had stored it. The
   target then took the block for deleted and skipped its history. A purged parent's entries are now all compared as history. All 18 scripts had passed.
+- **One of about 1,800 later seeds timed out,** with 20% datagram loss and memory for one request per shard. A read through several levels took about 100 ms of retransmissions, and the
+  shard then refused the volume's other reads as stalled. That is [open](../docs/known-issues.md#load).
 - The first script for listings of ancestors passed without its rule, because a trim of up to 32 MiB needs no listing.
 - The PostgreSQL test first attached both volumes through agents of one host, and the second agent closed the first one's sessions.

@@ -37,8 +37,7 @@ ExtentPlanner::ExtentPlanner(PoolIndex& index, uint32_t base_index, const Listed
       source_floor_(source_floor),
       is_reverting_(is_reverting),
       cuts_(index.get_cache().get_cuts(listed.key)),
-      keeps_tombstones_(index.get_cache().keeps_tombstones(listed.key) &&
-                        is_rule_enabled("pool.compare_clone_tombstones")),
+      keeps_tombstones_(index.get_cache().keeps_tombstones(listed.key)),
       is_purged_(index.get_cache().is_purged(listed.key) &&
                  is_rule_enabled("pool.copy_purged_history")),
       own_floor_(index.get_replica(base_index).state.complete_floor),

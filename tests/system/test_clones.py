@@ -150,6 +150,22 @@ def test_block_status_long_trims_resizes_and_diffs_of_a_clone(cluster):
         (BLOCK_SIZE, BLOCK_SIZE), (300 * MIB, MIB), (1500 * MIB, len(data))]
 
 
+def test_rollbacks_of_a_clone_and_of_its_parent(cluster):
+    generator = random.Random(2)
+    first_data = create_filled_volume(cluster, "image", 4 * MIB)
+    cluster.run_command("snapshot", "create", "image@first")
+    inherited_data = change_volume(cluster, "image", first_data, generator)
+    create_clone(cluster, "image", "clone")
+    cluster.run_command("snapshot", "create", "clone@unchanged")
+    changed_data = change_volume(cluster, "clone", inherited_data, generator)
+    cluster.run_command("snapshot", "create", "clone@changed")
+    cluster.run_command("volume", "rollback", "image@first", "--accept-data-loss")
+    for name, data in (("unchanged", inherited_data), ("changed", changed_data)):
+        cluster.run_command("volume", "rollback", f"clone@{name}", "--accept-data-loss")
+        assert_contents(cluster, "clone", data)
+    assert_contents(cluster, "image", first_data)
+
+
 def test_a_host_uses_a_clone_without_access_to_its_parent(library, cluster):
     data = create_filled_volume(cluster, "disk", MIB)
     cluster.run_command("snapshot", "create", "disk@v1")

@@ -155,12 +155,15 @@ def test_guest_verifies_its_disk_through_node_failures(start_cluster, scratch_di
 
 def test_guest_boots_from_vhost_user_and_keeps_its_data(cluster, scratch_directory):
     cluster.create_volume("guest", "64M")
-    cluster.create_volume("boot", "32M")
+    cluster.create_volume("boot-image", "32M")
     uri = cluster.get_volume_uri("guest")
     image_path = scratch_directory / "disk.raw"
     create_file_system(uri, image_path)
     command = move_kernel_to_volume(make_qemu_command(scratch_directory, "init", MODULE_NAMES),
-                                    cluster.get_volume_uri("boot"), scratch_directory / "boot.raw")
+                                    cluster.get_volume_uri("boot-image"),
+                                    scratch_directory / "boot.raw")
+    cluster.run_command("snapshot", "create", "boot-image@ready")
+    cluster.run_command("volume", "clone", "boot-image@ready", "boot")
 
     def wait_for_size(guest, size):
         wait_until(lambda: f"on {size} bytes" in guest.read_console(), f"a disk of {size} bytes")

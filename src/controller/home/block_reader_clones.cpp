@@ -123,8 +123,7 @@ bool BlockReader::find_inherited_blocks(Request& request, BlockBitmap absent_blo
     }
   }
   if (auto* entry = find_inheritance(request.get_cached_volume_id(), fetch.first_block);
-      entry != nullptr &&
-      (entry->tag == fetch.inheritance_tag || !is_rule_enabled("check_inheritance_tag"))) {
+      entry != nullptr && entry->tag == fetch.inheritance_tag) {
     std::ranges::transform(entry->blocks.words, absent_blocks.words, entry->blocks.words.begin(),
                            std::bit_and());
     entry->is_complete = true;

@@ -58,7 +58,8 @@ class HomeContext : public boost::intrusive_ref_counter<HomeContext, boost::thre
 
   // Wraps a callback, so that it is skipped for a closed home and followed by a full run.
   auto bind_callback(auto callback) {
-    return [home = boost::intrusive_ptr(this), callback = std::move(callback)](auto... arguments) {
+    return [home = boost::intrusive_ptr(this),
+            callback = std::move(callback)](const auto&... arguments) {
       if (home->is_closed()) return;
       callback(arguments...);
       home->schedule_full_run();

@@ -4,7 +4,11 @@
 #include <gtest/gtest.h>
 
 #include "block/storage_limits.hpp"
+#include "map/map_editor.hpp"
+#include "map/map_format.hpp"
+#include "map/map_store.hpp"
 #include "pool/index_sweeper.hpp"
+#include "pool/pull_plan.hpp"
 #include "simulation/engine/disk.hpp"
 #include "simulation/engine/process.hpp"
 
@@ -44,6 +48,40 @@ TEST(PoolIndex, SweptDigestKeepsTheTombstoneThatRejectsAPendingRelocation) {
 }
 
 // Expected to fail: an extent with few blocks has no page, so index_cache_bytes does not limit it.
+// In a clone, the tombstone of an interrupted trim would hide the parent's block on one replica.
+TEST(PoolIndex, CloneKeepsItsTombstonesUnlessTheSourceLacksThem) {
+  simulation::World world(1);
+  simulation::Process process(world, "pool");
+  Scheduler scheduler(process.add_reactor(), std::chrono::milliseconds(1));
+  SegmentTable segments(scheduler);
+  segments.set_geometry(kMinPoolShardCapacity, kSlotsPerStripe);
+  PoolIndex index(segments, {});
+  index.end_replay();
+  MapStore store;
+  ASSERT_TRUE(store.apply_update(*encode_genesis_map(1, 4)));
+  MapEditor editor(store.get_map());
+  editor.edit_settings().next_volume_id = 3;
+  editor.put_volume({.id = 2,
+                     .name = "clone",
+                     .size = uint64_t{2} * kExtentSize,
+                     .ancestors = {{1, {1, 2}, kExtentSize}}});
+  ASSERT_TRUE(store.apply_update(editor.encode_delta()));
+  index.set_map(store.get_map());
+  // The second extent lies beyond the parent's size.
+  for (const uint64_t first_block : {uint64_t{0}, uint64_t{kBlocksPerExtent}}) {
+    ASSERT_TRUE(
+        index.apply_operation(1, {OperationType::kDelete, 0, {2, first_block}, 6, 0, 1}, {}));
+    const ExtentKey key{first_block, 2};
+    const bool is_inherited = first_block == 0;
+    EXPECT_EQ(index.get_replica(0).directory->tombstone_keys.contains(key), !is_inherited);
+    EXPECT_EQ(index.get_cache().get_totals().tombstone_size == 0, is_inherited);
+    PullChanges changes;
+    ExtentPlanner(index, 0, {key}, /*source_floor=*/7, /*is_reverting=*/false)
+        .plan_newest_entries(changes);
+    EXPECT_EQ(changes.removals.size(), is_inherited ? 1 : 0);
+  }
+}
+
 TEST(PoolIndex, SparseExtentsAreEvictable) {
   const auto count_unevictable_extents = [](uint64_t blocks_per_extent) {
     constexpr uint64_t kExtentCount = 1000;

@@ -202,6 +202,7 @@
 - [Clones](clones.md)
 - [Stalled disks](stalled-disks.md)
 - [Three pool replicas](three-replicas.md)
+- [Undelete](undelete.md)
 - [Interim homes: serving without an absent controller](interim-homes.md)
 - [Two in-sync replicas differed after a load](write-added-during-a-load.md)
 

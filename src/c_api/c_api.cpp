@@ -113,7 +113,7 @@ Result<symblock_volume*> open_handle(ClusterHandle& cluster, const ClusterMap& m
 
 // Fails with ENODEV if the handle's volume or snapshot is deleted.
 Result<const Volume*> get_handle_volume(const ClusterMap& map, const symblock_volume& handle) {
-  const Volume* volume = map.find_volume(handle.id);
+  const Volume* volume = map.find_live_volume(handle.id);
   if (volume == nullptr) return make_error(ENODEV, "volume {} was deleted", handle.id);
   if (handle.cut_version != 0 && find_cut(map.get_cuts(handle.id), handle.cut_version) == nullptr) {
     return make_error(ENODEV, "the snapshot of volume '{}' was deleted", volume->name);

@@ -50,6 +50,10 @@ void print_status(const Json& status, const RiskList& risks) {
     fmt::print("        {} of the pool is held by snapshots\n",
                format_size(status["snapshot_bytes"]));
   }
+  if (const auto count = status["deleted_volume_count"].get<size_t>(); count != 0) {
+    fmt::print("        {} of the pool is held by {} deleted volume{}\n",
+               format_size(status["deleted_bytes"]), count, count == 1 ? "" : "s");
+  }
   fmt::print("Pool:   {} of {} used, with {} replicas{}\n", format_size(status["used_bytes"]),
              format_size(status["usable_bytes"]), status["pool_replicas"].get<uint32_t>(),
              status["overcommitment"] > 1 ? fmt::format(", overcommitted {:.1f} times",

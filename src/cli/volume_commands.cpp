@@ -2,6 +2,7 @@
 
 #include "cli/attachment_commands.hpp"
 #include "cli/command.hpp"
+#include "management/deleted_volume_operations.hpp"
 #include "management/snapshot_operations.hpp"
 #include "management/volume_deletion.hpp"
 #include "management/volume_operations.hpp"
@@ -21,6 +22,27 @@ void print_volumes(ClusterConnection& connection, bool is_json) {
               {"READ-WRITE", "read_write_hosts"},
               {"READ-ONLY", "read_only_hosts"}},
              is_json);
+}
+
+void print_deleted_volumes(ClusterConnection& connection, bool is_json) {
+  print_rows(describe_deleted_volumes(connection),
+             {{"NAME", "name"},
+              {"ID", "id"},
+              {"SIZE", "size_bytes"},
+              {"USED", "used_bytes"},
+              {"SNAPSHOTS", "snapshot_count"},
+              {"DELETED", "deletion_time"},
+              {"EXPIRES", "expiry_time"}},
+             is_json);
+}
+
+void add_list_command(CLI::App& noun, CommandOptions& client) {
+  const auto lists_deleted = std::make_shared<bool>();
+  const auto list_volumes = [lists_deleted, &client](ClusterConnection& connection) {
+    (*lists_deleted ? print_deleted_volumes : print_volumes)(connection, client.is_json);
+  };
+  add_client_command(noun, "list", "List the volumes", client, list_volumes)
+      .add_flag("--deleted", *lists_deleted, "List those that can be undeleted instead");
 }
 
 void add_size_option(CLI::App& command, uint64_t& size) {
@@ -114,6 +136,23 @@ void add_delete_command(CLI::App& noun, CommandOptions& client) {
                    "Delete the volumes even if they are attached, and erase their marks");
   command.add_flag("--with-snapshots", deletion.includes_snapshots,
                    "Delete the volumes' snapshots too");
+  command.add_flag("--purge", deletion.purges,
+                   "Free the space at once, instead of keeping the volumes for up to 24 hours");
+}
+
+void add_undelete_command(CLI::App& noun, CommandOptions& client) {
+  const auto [command, undeletion] = add_operation_command(
+      noun, "undelete", "Restore a deleted volume and its snapshots", client, undelete_volume);
+  command.add_option("NAME", undeletion.name, "The deleted volume")->required();
+  command.add_option("--name", undeletion.new_name, "Its new name (default: NAME)");
+  command.add_option("--id", undeletion.id, "Its ID (default: the last deleted one with NAME)")
+      ->check(CLI::PositiveNumber);
+}
+
+void add_purge_command(CLI::App& noun, CommandOptions& client) {
+  const auto [command, purge] = add_operation_command(
+      noun, "purge", "Free the space of deleted volumes, all or none", client, purge_volumes);
+  command.add_option("NAME", purge.names, "Every deleted volume with these names")->required();
 }
 
 void add_volume_show_command(CLI::App& noun, CommandOptions& client) {
@@ -148,15 +187,15 @@ void add_volume_commands(CLI::App& root, CommandOptions& client) {
   CLI::App& noun = add_noun(root, "volume", "Manage volumes");
   add_create_command(noun, client);
   add_clone_command(noun, client);
-  add_client_command(
-      noun, "list", "List the volumes", client,
-      [&client](ClusterConnection& connection) { print_volumes(connection, client.is_json); });
+  add_list_command(noun, client);
   add_volume_show_command(noun, client);
   add_set_command(noun, client);
   add_resize_command(noun, client);
   add_rename_command(noun, client);
   add_rollback_commands(noun, client);
   add_delete_command(noun, client);
+  add_undelete_command(noun, client);
+  add_purge_command(noun, client);
   add_attachment_commands(noun, client);
   add_locate_command(noun, client);
 }

@@ -45,7 +45,7 @@ Result<void> validate_request(const BlockRequest& request, const MapStore& store
   }
 
   const MapPointer map = store.get_map();
-  const Volume* volume = map->find_volume(request.volume.id);
+  const Volume* volume = map->find_live_volume(request.volume.id);
   if (volume == nullptr) return make_error(ENODEV, "volume {} does not exist", request.volume.id);
   if (!is_within(request, volume->size)) {
     return make_error(ERANGE, "offset {} plus length {} exceeds the size {} of volume '{}'",

@@ -315,11 +315,13 @@ class Client::Implementation final : private RouterHandler,
     const MapPointer map = store_.get_map();
     if (request.volume.cut_version != 0) {
       const bool has_snapshot =
+          map->find_live_volume(request.volume.id) != nullptr &&
           has_cuts(map->get_cuts(request.volume.id), request.volume.cut_version,
                    request.volume.base_cut_version);
       return has_snapshot ? router_.retry(operation) : finish_operation(operation, ENODEV);
     }
-    if (map->find_volume(request.volume.id) == nullptr) return finish_operation(operation, ENODEV);
+    if (map->find_live_volume(request.volume.id) == nullptr)
+      return finish_operation(operation, ENODEV);
     request.volume.size = 0;
     if (validate_request(request, store_)) return router_.retry(operation);
     finish_operation(operation, EINVAL);
@@ -339,7 +341,7 @@ class Client::Implementation final : private RouterHandler,
         (operation.request->volume.cut_version == 0 || grant->allows_snapshots)) {
       return router_.retry(operation);
     }
-    finish_operation(operation, map->find_volume(volume_id) == nullptr ? ENODEV : EACCES);
+    finish_operation(operation, map->find_live_volume(volume_id) == nullptr ? ENODEV : EACCES);
   }
 
   void handle_session_close() override {

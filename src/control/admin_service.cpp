@@ -305,7 +305,8 @@ void AdminService::propose_requests() {
         continue;
       }
       if (request.read_sequence != 0 || !request.precondition ||
-          !execute_admin_request(editor, request.envelope, *request.precondition))
+          !execute_admin_request(editor, request.envelope, *request.precondition,
+                                 context_.reactor.get_wall_time()))
         continue;
       audit_log_.add_entry(editor, request.envelope, context_.reactor.get_wall_time());
       if (is_pin) pinned_volume_ids.insert(change.ids);
@@ -433,6 +434,7 @@ void AdminService::handle_tick() {
   await_unstaged_writes();
   context_.open_volumes.erase_expired_reports(context_.get_running_time());
   seal_expiry_.handle_tick();
+  volume_expiry_.handle_tick();
   if (is_collecting_ || !awaited_fenced_version_) return;
   is_collecting_ = true;
   const auto add_reports =

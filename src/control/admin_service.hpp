@@ -13,6 +13,7 @@
 #include "control/map_maintainer.hpp"
 #include "control/metrics_collector.hpp"
 #include "control/seal_expiry.hpp"
+#include "control/volume_expiry.hpp"
 
 namespace symblock {
 
@@ -63,6 +64,7 @@ class AdminService {
   AuditReader audit_reader_{context_.proposer.get_database()};
   HostRequestFilter host_filter_;
   SealExpiry seal_expiry_{context_};
+  VolumeExpiry volume_expiry_{context_};
   std::list<PendingRequest> requests_;
   bool is_proposing_ = false;
   bool needs_proposal_ = false;

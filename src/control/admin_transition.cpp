@@ -9,6 +9,7 @@
 #include "map/administrators.hpp"
 #include "map/catalog_transitions.hpp"
 #include "map/clone_transitions.hpp"
+#include "map/deleted_volumes.hpp"
 #include "map/drain_transitions.hpp"
 #include "map/loss_transitions.hpp"
 #include "map/mark_transitions.hpp"
@@ -176,13 +177,18 @@ Result<void> execute_attachment_update(MapEditor& editor, const AdminRequest& re
   return update_attachments(editor, request.ids.front(), request.attachments);
 }
 
-Result<void> execute_volume_deletion(MapEditor& editor, const AdminRequest& request) {
-  return check_snapshots_deletable(editor.get_map(), request.names, request.includes_snapshots)
+Result<void> execute_volume_deletion(MapEditor& editor, const AdminRequest& request,
+                                     uint64_t wall_time) {
+  const ClusterMap& map = editor.get_map();
+  return check_snapshots_deletable(map, request.names, request.includes_snapshots)
+      .and_then([&]() -> Result<void> {
+        if (request.operation == AdminOperation::kDeleteVolumes) return {};
+        return check_volumes_sealed(map, request.names, request.seal_version,
+                                    request.detaches_clients);
+      })
       .and_then([&] {
-        return request.operation == AdminOperation::kDeleteVolumes
-                   ? delete_volumes(editor, request.names)
-                   : delete_sealed_volumes(editor, request.names, request.seal_version,
-                                           request.detaches_clients);
+        return request.purges ? delete_volumes(editor, request.names)
+                              : mark_volumes_deleted(editor, request.names, wall_time);
       });
 }
 
@@ -253,7 +259,7 @@ Result<void> execute_host_operation(MapEditor& editor, const AdminRequest& reque
   }
 }
 
-Result<void> execute_operation(MapEditor& editor, const AdminEnvelope& envelope,
+Result<void> execute_operation(MapEditor& editor, const AdminEnvelope& envelope, uint64_t wall_time,
                                uint64_t& first_id) {
   const AdminRequest& request = envelope.request;
   const auto set_first_id = [&](uint64_t id) { first_id = id; };
@@ -291,7 +297,14 @@ Result<void> execute_operation(MapEditor& editor, const AdminEnvelope& envelope,
       return rename_volume(editor, request.name, request.new_name);
     case AdminOperation::kDeleteVolumes:
     case AdminOperation::kDeleteSealedVolumes:
-      return execute_volume_deletion(editor, request);
+      return execute_volume_deletion(editor, request, wall_time);
+    case AdminOperation::kUndeleteVolume:
+      if (request.ids.size() != 1) {
+        return make_error(EINVAL, "an undeletion needs 1 volume ID, not {}", request.ids.size());
+      }
+      return undelete_volume(editor, request.ids.front(), request.new_name, envelope.base_version);
+    case AdminOperation::kPurgeVolumes:
+      return purge_volumes(editor, request.ids, envelope.base_version);
     case AdminOperation::kSealVolumes:
       first_id = editor.get_map().version;
       return seal_volumes(editor, request.names, request.detaches_clients);
@@ -364,7 +377,7 @@ bool is_receipt_expired(const ClusterMap& map, const AdminEnvelope& envelope) {
 }
 
 bool execute_admin_request(MapEditor& editor, const AdminEnvelope& envelope,
-                           const Result<void>& precondition) {
+                           const Result<void>& precondition, uint64_t wall_time) {
   const ClusterMap& map = editor.get_map();
   if (map.find_receipt(envelope.token) != nullptr || is_receipt_expired(map, envelope))
     return false;
@@ -373,10 +386,12 @@ bool execute_admin_request(MapEditor& editor, const AdminEnvelope& envelope,
       check_admin_role(map, envelope.request.sender_id, get_required_role(envelope.request))
           .and_then([&] { return precondition; })
           .and_then([&] { return check_request_current(map, envelope); })
-          .and_then([&] { return execute_operation(editor, envelope, receipt.first_id); });
+          .and_then(
+              [&] { return execute_operation(editor, envelope, wall_time, receipt.first_id); });
   if (!result) {
     receipt.error = {result.error().code, result.error().message.substr(0, kMaxReceiptMessageSize)};
   }
+  purge_excess_volumes(editor, wall_time);
   assign_namespace_ids(editor);
   editor.put_receipt(receipt);
   if (map.receipts->size() > kMaxReceiptCount) drop_oldest_receipt(editor);

@@ -15,6 +15,6 @@ bool is_receipt_expired(const ClusterMap& map, const AdminEnvelope& envelope);
 // returns false, if it has a receipt or that receipt has expired. An error in `precondition`
 // becomes the outcome.
 bool execute_admin_request(MapEditor& editor, const AdminEnvelope& envelope,
-                           const Result<void>& precondition = {});
+                           const Result<void>& precondition = {}, uint64_t wall_time = 0);
 
 }  // namespace symblock

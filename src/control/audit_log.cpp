@@ -52,6 +52,10 @@ std::string format_arguments(const AdminRequest& request) {
   }
   if (request.accept_data_loss) text += " --accept-data-loss";
   if (request.detaches_clients) text += " --detach";
+  if (request.purges) text += " --purge";
+  if (operation == AdminOperation::kUndeleteVolume) {
+    text += fmt::format(" --id {}", fmt::join(request.ids, " "));
+  }
   if (request.includes_snapshots) {
     text += operation == AdminOperation::kGrantVolumes ? " --snapshots" : " --with-snapshots";
   }

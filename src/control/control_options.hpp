@@ -7,6 +7,7 @@
 #include "balancer/balancer_options.hpp"
 #include "base/types.hpp"
 #include "io/reactor.hpp"
+#include "map/deleted_volumes.hpp"
 #include "security/credential.hpp"
 
 namespace symblock {
@@ -86,6 +87,7 @@ struct ControlOptions {
   uint32_t snapshot_interval = 64;  // In map versions.
   // A new version restarts the shards' write counters long before they can overflow.
   Duration max_map_age = std::chrono::hours(1);
+  Duration deleted_volume_retention = kDeletedVolumeRetention;
   // A host's session is closed if it has not been renewed for this long.
   Duration session_timeout = std::chrono::hours(24);
   // Replaces it while more than kSessionWarningCount sessions are open.

@@ -26,8 +26,9 @@ bool is_accessible(const VolumeView& view, VolumeId id) {
 
 bool is_existing(const ClusterMap& map, VolumeId id) {
   const auto cut_version = static_cast<MapVersion>(id >> kVolumeIdBits);
-  return cut_version == 0 ? map.find_volume(id) != nullptr
-                          : find_cut(map.get_cuts(get_base_volume_id(id)), cut_version) != nullptr;
+  const VolumeId volume_id = get_base_volume_id(id);
+  return map.find_live_volume(volume_id) != nullptr &&
+         (cut_version == 0 || find_cut(map.get_cuts(volume_id), cut_version) != nullptr);
 }
 
 bool have_same_controllers(const ClusterMap& left, const ClusterMap& right) {

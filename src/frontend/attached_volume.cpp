@@ -155,7 +155,7 @@ void AttachedVolume::handle_completion(BlockRequest& request, int error) {
 
 AttachedVolume::Status AttachedVolume::get_status() const {
   const MapPointer map = session_.context.store.get_map();
-  const Volume* volume = map->find_volume(target_.volume.id);
+  const Volume* volume = map->find_live_volume(target_.volume.id);
   if (volume == nullptr) return {};
   const VolumeView view(*map, cluster_.get_host_name());
   if (const MapVersion cut_version = target_.volume.cut_version; cut_version != 0) {

@@ -28,7 +28,7 @@ Result<const Volume*> find_volume_export(const VolumeView& view, std::string_vie
     }
     // The server of an open attachment may not have noticed its interruption yet.
     if (named_volume == nullptr && view.get_access(attachment.volume_id) != VolumeAccess::kNone) {
-      named_volume = map.find_volume(attachment.volume_id);
+      named_volume = map.find_live_volume(attachment.volume_id);
     }
   }
   return view.get_volume(named_volume != nullptr ? named_volume->name : name);
@@ -42,7 +42,8 @@ Result<VolumeSnapshot> find_snapshot_export(const VolumeView& view, std::string_
     if (attachment.export_name != name) continue;
     const VolumeSnapshot attached =
         find_snapshot(map, attachment.volume_id, attachment.cut_version);
-    if (!snapshot && attached.snapshot != nullptr && attachment.host_id == view.get_host_id()) {
+    if (!snapshot && attached.snapshot != nullptr && !attached.volume->is_deleted() &&
+        attachment.host_id == view.get_host_id()) {
       snapshot = get_readable_snapshot(view, attached.get_name());
     } else if (snapshot && *snapshot != attached &&
                may_return_as(attachment, map.find_host(view.get_host_id()), snapshot->volume->id)) {

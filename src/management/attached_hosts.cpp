@@ -19,7 +19,7 @@ HostReports fetch_host_reports(ClusterConnection& connection) {
     }
   }
   for (const auto& [host_name, open_volume] : list.entries) {
-    const Volume* volume = map->find_volume(get_base_volume_id(open_volume.volume_id));
+    const Volume* volume = map->find_live_volume(get_base_volume_id(open_volume.volume_id));
     if (volume == nullptr) continue;
     AttachedHosts& hosts = reports.attached_hosts[open_volume.volume_id];
     hosts.names.insert(host_name);

@@ -31,6 +31,7 @@ std::vector<std::string> list_stall_causes(const ClusterStatus& status) {
 std::vector<std::string> list_damaged_volumes(const ClusterMap& map) {
   std::vector<std::string> names;
   for (const auto& [id, volume] : *map.volumes) {
+    if (volume.is_deleted()) continue;
     // A flush during the destage has cleared has_unreported_damage.
     if (volume.has_unreported_damage || volume.damage_version > map.settings.stop_version ||
         has_unaccepted_loss(map, volume)) {

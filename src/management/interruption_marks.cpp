@@ -91,9 +91,9 @@ MarkList detach_deleted_volumes(ClusterConnection& connection) {
   std::vector<const Attachment*> attachments;
   for (const auto& [id, attachment] : *map->attachments) {
     const bool is_deleted =
-        attachment.cut_version == 0
-            ? map->find_volume(attachment.volume_id) == nullptr
-            : find_cut(map->get_cuts(attachment.volume_id), attachment.cut_version) == nullptr;
+        map->find_live_volume(attachment.volume_id) == nullptr ||
+        (attachment.cut_version != 0 &&
+         find_cut(map->get_cuts(attachment.volume_id), attachment.cut_version) == nullptr);
     if (is_deleted && is_interrupted(*map, attachment)) attachments.push_back(&attachment);
   }
   MarkList marks = list_marks(*map, attachments);

@@ -4,6 +4,7 @@
 #include "management/etcd_status.hpp"
 #include "management/node_description.hpp"
 #include "management/redundancy_estimate.hpp"
+#include "map/deleted_volumes.hpp"
 #include "map/nvme_transitions.hpp"
 #include "map/pool_space.hpp"
 #include "map/volume_access.hpp"
@@ -23,7 +24,10 @@ Json describe_status(const ClusterStatus& status, bool is_abbreviated) {
           {"map_version", status.map->version},
           {"is_stopping", status.map->settings.is_stopping},
           {"nvme_subsystem_nqn", get_subsystem_nqn(status.map->settings.cluster_id)},
-          {"volume_count", status.map->volumes->size()},
+          {"volume_count", count_live_volumes(*status.map)},
+          {"deleted_volume_count", status.map->volumes->size() - count_live_volumes(*status.map)},
+          {"deleted_bytes", status.sum_metric(NodeRole::kPool, &ShardSample::pool_deleted_bytes) /
+                                status.map->settings.pool_replica_count},
           {"provisioned_bytes", provisioned_bytes},
           {"used_bytes", status.estimate_used_bytes().value_or(0)},
           {"usable_bytes", usable_bytes},

@@ -91,7 +91,8 @@ void delete_volumes(ClusterConnection& connection, const VolumeDeletion& deletio
                        .names = deletion.names,
                        .accept_data_loss = deletion.accept_data_loss,
                        .detaches_clients = deletion.detaches,
-                       .includes_snapshots = deletion.includes_snapshots};
+                       .includes_snapshots = deletion.includes_snapshots,
+                       .purges = deletion.purges};
   std::vector<const Volume*> volumes;
   for (const std::string& name : deletion.names) {
     volumes.push_back(&require_volume(*map, name));

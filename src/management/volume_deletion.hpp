@@ -13,6 +13,7 @@ struct VolumeDeletion {
   bool accept_data_loss = false;    // Even if a volume holds data, or may.
   bool detaches = false;            // Even if a volume is attached, or may be. Erases its marks.
   bool includes_snapshots = false;  // Even if a volume has snapshots, unless one is held.
+  bool purges = false;              // At once, so that it cannot be undeleted.
 };
 
 // Deletes all or none. Throws GuardError or CommandError.

@@ -17,7 +17,7 @@ Json describe_volume(ClusterConnection& connection, const std::string& name);
 // Returns the slice and the nodes that hold the byte `offset` of the volume.
 Json describe_location(ClusterConnection& connection, const std::string& name, uint64_t offset);
 
-// `request` is a kCreateVolumes, a kCloneVolumes or a kRenameVolume.
+// `request` is a kCreateVolumes, a kCloneVolumes, a kRenameVolume or a kUndeleteVolume.
 void apply_naming_change(ClusterConnection& connection, const AdminRequest& request);
 
 // What is unset keeps its value.

@@ -28,7 +28,9 @@ std::vector<const Volume*> select_volumes(const ClusterMap& map, const RecoveryO
     volumes.push_back(&require_volume(map, name));
   }
   if (!volumes.empty()) return volumes;
-  for (const auto& [id, volume] : *map.volumes) volumes.push_back(&volume);
+  for (const auto& [id, volume] : *map.volumes) {
+    if (!volume.is_deleted()) volumes.push_back(&volume);
+  }
   return volumes;
 }
 

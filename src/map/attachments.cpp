@@ -20,7 +20,7 @@ constexpr HostId kDeletedHostId = std::numeric_limits<HostId>::max();
 
 // A host must not reserve a name by which it could not open the volume.
 bool is_export_allowed(const ClusterMap& map, HostId host_id, const Attachment& attachment) {
-  const Volume* volume = map.find_volume(attachment.volume_id);
+  const Volume* volume = map.find_live_volume(attachment.volume_id);
   if (volume == nullptr) return false;
   if (const Host* host = map.find_host(host_id)) {
     const Grant* grant = host->find_grant(volume->id);
@@ -175,7 +175,7 @@ std::vector<const Attachment*> list_named_attachments(const ClusterMap& map,
   const std::set<std::string_view> name_set(names.begin(), names.end());
   std::vector<const Attachment*> attachments;
   for (const auto& [id, attachment] : *map.attachments) {
-    const Volume* volume = map.find_volume(attachment.volume_id);
+    const Volume* volume = map.find_live_volume(attachment.volume_id);
     if (name_set.contains(attachment.export_name) ||
         (volume != nullptr && name_set.contains(volume->name))) {
       attachments.push_back(&attachment);
@@ -190,7 +190,7 @@ std::vector<const Attachment*> list_outdated_attachments(const ClusterMap& map, 
     if (is_pinned(attachment) || attachment.cut_version != 0 ||
         !may_return_as(attachment, &host, attachment.volume_id))
       continue;
-    const Volume* volume = map.find_volume(attachment.volume_id);
+    const Volume* volume = map.find_live_volume(attachment.volume_id);
     if (is_opened_before_access(attachment, &host) ||
         (volume != nullptr && is_opened_before_recovery(*volume, get_open_version(attachment)))) {
       outdated.push_back(&attachment);
@@ -238,8 +238,8 @@ Result<MapVersion> check_attachment(const ClusterMap& map, const Attachment& att
     if (other->export_name != attachment.export_name || !may_return_as(*other, host, volume.id))
       continue;
     if (is_opened_before_recovery(volume, get_open_version(*other))) {
-      return make_outdated_error(map, *other,
-                                 "an accepted loss of the volume's data, or its rollback");
+      return make_outdated_error(
+          map, *other, "an accepted loss of the volume's data, its rollback or its deletion");
     }
     if (attachment.is_writable && is_opened_before_access(*other, host)) {
       return make_outdated_error(

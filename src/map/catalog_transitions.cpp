@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "map/attachments.hpp"
+#include "map/deleted_volumes.hpp"
 #include "map/host_transitions.hpp"
 #include "map/map_check.hpp"
 
@@ -61,9 +62,9 @@ Result<std::vector<Volume>> get_volumes(const ClusterMap& map, std::span<const s
 Result<VolumeId> create_volumes(MapEditor& editor, std::span<const std::string> names,
                                 uint64_t size, WritePolicy policy) {
   const ClusterMap& map = editor.get_map();
-  if (map.volumes->size() + names.size() > kMaxVolumeCount) {
+  if (count_live_volumes(map) + names.size() > kMaxVolumeCount) {
     return make_error(ENOSPC, "cannot create {} volumes: {} exist, and the limit is {}",
-                      names.size(), map.volumes->size(), kMaxVolumeCount);
+                      names.size(), count_live_volumes(map), kMaxVolumeCount);
   }
   if (get_base_volume_id(map.settings.next_volume_id + names.size()) <
       map.settings.next_volume_id) {

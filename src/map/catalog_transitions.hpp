@@ -16,6 +16,7 @@ Result<VolumeId> create_volumes(MapEditor& editor, std::span<const std::string> 
                                 uint64_t size, WritePolicy policy);
 Result<void> resize_volume(MapEditor& editor, std::string_view name, uint64_t size);
 Result<void> rename_volume(MapEditor& editor, std::string_view name, const std::string& new_name);
+// Deletes and purges them. map/deleted_volumes.hpp has the two steps.
 Result<void> delete_volumes(MapEditor& editor, std::span<const std::string> names);
 
 // Returns the first of the consecutive IDs of the new sessions. Without a `host_name` they reach

@@ -232,7 +232,7 @@ Result<void> revoke_volumes(MapEditor& editor, std::string_view host_name,
 void erase_grants_of_deleted_volumes(MapEditor& editor) {
   const ClusterMap& map = editor.get_map();
   const auto is_deleted = [&](const Grant& grant) {
-    return map.find_volume(grant.volume_id) == nullptr;
+    return map.find_live_volume(grant.volume_id) == nullptr;
   };
   std::vector<Host> hosts;
   for (const auto& [id, host] : *map.hosts) {

@@ -121,6 +121,21 @@ Result<void> check_entries(const PersistentMap<Id, Entry>& table,
   return result;
 }
 
+// The index by name has only one of two volumes with the same name.
+bool has_unique_volume_names(const ClusterMap& map, const ClusterMap* checked_map) {
+  bool is_unique = true;
+  const auto check_volume_name = [&](VolumeId id, const Volume* volume) {
+    if (volume == nullptr || volume->is_deleted()) return;
+    const Volume* previous =
+        checked_map == nullptr ? nullptr : checked_map->find_volume(volume->name);
+    const Volume* other = previous == nullptr ? nullptr : map.find_live_volume(previous->id);
+    is_unique &= map.find_volume(volume->name) == volume &&
+                 (other == nullptr || other->id == id || other->name != volume->name);
+  };
+  map.volumes->for_each_change(find_table(checked_map, &ClusterMap::volumes), check_volume_name);
+  return is_unique;
+}
+
 }  // namespace
 
 Result<void> check_base_slice_count(size_t count) {
@@ -223,7 +238,7 @@ Result<void> check_map_structure(const ClusterMap& map, const ClusterMap* checke
     auto result = check_entries(*map.volumes, find_table(checked_map, &ClusterMap::volumes),
                                 map.settings.next_volume_id, check_volume);
     if (!result) return result;
-    if (map.volume_ids->size() != map.volumes->size()) {
+    if (!has_unique_volume_names(map, checked_map)) {
       return make_error(EBADMSG, "map version {} has two volumes of one name", map.version);
     }
   }

@@ -101,10 +101,11 @@ void MapEditor::put_node(const Node& node) {
 void MapEditor::put_volume(const Volume& volume) {
   edited_volumes_.insert(volume.id);
   const Volume* previous = map_.find_volume(volume.id);
-  if (previous == nullptr || previous->name != volume.name) {
+  if (previous == nullptr || previous->name != volume.name ||
+      previous->is_deleted() != volume.is_deleted()) {
     auto& volume_ids = edit_table(&ClusterMap::volume_ids);
-    if (previous != nullptr) volume_ids.erase(previous->name);
-    volume_ids.insert_or_assign(volume.name, volume.id);
+    if (previous != nullptr && !previous->is_deleted()) volume_ids.erase(previous->name);
+    if (!volume.is_deleted()) volume_ids.insert_or_assign(volume.name, volume.id);
   }
   edit_table(&ClusterMap::volumes).insert_or_assign(volume.id, volume);
 }
@@ -220,7 +221,7 @@ void MapEditor::erase_volumes(const std::set<VolumeId>& ids) {
     const Volume* volume = map_.find_volume(id);
     if (volume == nullptr) continue;
     edited_volumes_.insert(id);
-    edit_table(&ClusterMap::volume_ids).erase(volume->name);
+    if (!volume->is_deleted()) edit_table(&ClusterMap::volume_ids).erase(volume->name);
     edit_table(&ClusterMap::volumes).erase(id);
   }
   replace_snapshots(reduce_snapshots(

@@ -61,12 +61,14 @@ EntryTable<std::string, VolumeId> index_volume_names(const ClusterMap* base,
   if (base != nullptr) {
     *volume_ids = *base->volume_ids;
     const auto erase_name = [&](VolumeId id) {
-      if (const Volume* volume = base->find_volume(id)) volume_ids->erase(volume->name);
+      if (const Volume* volume = base->find_live_volume(id)) volume_ids->erase(volume->name);
     };
     std::ranges::for_each(change.erased_ids, erase_name);
     std::ranges::for_each(change.entries, erase_name, &Volume::id);
   }
-  for (const Volume& volume : change.entries) volume_ids->insert_or_assign(volume.name, volume.id);
+  for (const Volume& volume : change.entries) {
+    if (!volume.is_deleted()) volume_ids->insert_or_assign(volume.name, volume.id);
+  }
   return volume_ids;
 }
 
@@ -74,7 +76,8 @@ bool keeps_volume_names(const ClusterMap& base, const TableChange<Volume>& chang
   return change.erased_ids.empty() &&
          std::ranges::all_of(change.entries, [&](const Volume& volume) {
            const Volume* previous = base.find_volume(volume.id);
-           return previous != nullptr && previous->name == volume.name;
+           return previous != nullptr && previous->name == volume.name &&
+                  previous->is_deleted() == volume.is_deleted();
          });
 }
 

@@ -48,7 +48,7 @@ HealthSummary summarize_health(const ClusterMap& map) {
   // A loss affects some volume if it is newer than the oldest ones that a lost volume ignores.
   LossVersions ignored_by_all = map.newest_losses;
   for (const auto& [id, volume] : *map.volumes) {
-    if (!has_unaccepted_loss(map, volume)) continue;
+    if (volume.is_deleted() || !has_unaccepted_loss(map, volume)) continue;
     summary.lost_volumes.push_back(id);
     const LossVersions ignored = get_ignored_losses(volume);
     ignored_by_all = {.cache = std::min(ignored_by_all.cache, ignored.cache),

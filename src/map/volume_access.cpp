@@ -8,7 +8,9 @@ namespace symblock {
 
 uint64_t compute_provisioned_bytes(const ClusterMap& map) {
   uint64_t sum = 0;
-  for (const auto& [id, volume] : *map.volumes) sum += std::min(volume.size, UINT64_MAX - sum);
+  for (const auto& [id, volume] : *map.volumes) {
+    if (!volume.is_deleted()) sum += std::min(volume.size, UINT64_MAX - sum);
+  }
   return sum;
 }
 

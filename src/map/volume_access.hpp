@@ -16,7 +16,7 @@ constexpr std::string_view get_policy_name(WritePolicy policy) {
   return index < kPolicyNames.size() ? kPolicyNames[index] : "unknown";
 }
 
-// Returns the sum of the volumes' sizes, or UINT64_MAX if that is less.
+// Returns the sum of the sizes of the volumes that are not deleted, or UINT64_MAX if that is less.
 uint64_t compute_provisioned_bytes(const ClusterMap& map);
 
 enum class VolumeAccess : uint8_t { kNone, kReadOnly, kReadWrite };
@@ -39,7 +39,9 @@ class VolumeView {
   }
 
   [[nodiscard]] VolumeAccess get_access(VolumeId id) const {
-    if (!is_restricted_) return VolumeAccess::kReadWrite;
+    if (!is_restricted_) {
+      return map_.find_live_volume(id) != nullptr ? VolumeAccess::kReadWrite : VolumeAccess::kNone;
+    }
     const Grant* grant = is_blocked() ? nullptr : host_->find_grant(id);
     if (grant == nullptr) return VolumeAccess::kNone;
     return grant->is_writable ? VolumeAccess::kReadWrite : VolumeAccess::kReadOnly;

@@ -16,7 +16,7 @@ Result<std::vector<Volume>> get_detached_volumes(const ClusterMap& map,
   if (allows_attached) return get_volumes(map, names);
   const std::set<std::string_view> name_set(names.begin(), names.end());
   for (const auto& [id, attachment] : *map.attachments) {
-    const Volume* volume = map.find_volume(attachment.volume_id);
+    const Volume* volume = map.find_live_volume(attachment.volume_id);
     if (volume != nullptr && name_set.contains(volume->name) && !is_interrupted(map, attachment)) {
       return make_error(EBUSY, "volume {:?} is attached by {:?}", volume->name,
                         get_client_name(map, attachment));
@@ -50,10 +50,9 @@ void unseal_volumes(MapEditor& editor, std::span<const VolumeId> ids, MapVersion
   }
 }
 
-Result<void> delete_sealed_volumes(MapEditor& editor, std::span<const std::string> names,
-                                   MapVersion seal_version, bool allows_attached) {
-  const Result<std::vector<Volume>> volumes =
-      get_detached_volumes(editor.get_map(), names, allows_attached);
+Result<void> check_volumes_sealed(const ClusterMap& map, std::span<const std::string> names,
+                                  MapVersion seal_version, bool allows_attached) {
+  const Result<std::vector<Volume>> volumes = get_detached_volumes(map, names, allows_attached);
   if (!volumes) return tl::unexpected(volumes.error());
   for (const Volume& volume : *volumes) {
     if (volume.seal_version != 0 && volume.seal_version == seal_version) continue;
@@ -62,7 +61,7 @@ Result<void> delete_sealed_volumes(MapEditor& editor, std::span<const std::strin
                       "not deleted",
                       volume.name, seal_version);
   }
-  return delete_volumes(editor, names);
+  return {};
 }
 
 }  // namespace symblock

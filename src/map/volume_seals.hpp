@@ -17,8 +17,8 @@ Result<void> seal_volumes(MapEditor& editor, std::span<const std::string> names,
 // Unseals those of `ids` whose seal_version is at most `seal_version`.
 void unseal_volumes(MapEditor& editor, std::span<const VolumeId> ids, MapVersion seal_version);
 
-// Edits nothing unless every volume still has `seal_version`, and passes the check of seal_volumes.
-Result<void> delete_sealed_volumes(MapEditor& editor, std::span<const std::string> names,
-                                   MapVersion seal_version, bool allows_attached = false);
+// Succeeds if every volume still has `seal_version`, and passes the check of seal_volumes.
+Result<void> check_volumes_sealed(const ClusterMap& map, std::span<const std::string> names,
+                                  MapVersion seal_version, bool allows_attached = false);
 
 }  // namespace symblock

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/wall_clock.hpp"
+#include "map/deleted_volumes.hpp"
 #include "map/drain_transitions.hpp"
 #include "map/map_health.hpp"
 #include "map/pool_space.hpp"
@@ -88,6 +89,7 @@ constexpr std::array kPoolMetrics = std::to_array<SampledMetric>({
     {"pool_used_bytes", &ShardSample::used_bytes, "Stored data."},
     {"pool_snapshot_bytes", &ShardSample::pool_snapshot_bytes,
      "Stored data that only snapshots need."},
+    {"pool_deleted_bytes", &ShardSample::pool_deleted_bytes, "Stored data of deleted volumes."},
     {"pool_capacity_bytes", &ShardSample::capacity_bytes, "Space for data."},
     {"pool_full_shards", &ShardSample::pool_full_shard_count, "Shards that refuse new blocks."},
     {"pool_damaged_shards", &ShardSample::pool_damaged_shard_count,
@@ -174,7 +176,9 @@ void add_cluster_metrics(FamilyBuilder& builder, const ClusterMap& map) {
   const HealthSummary summary = summarize_health(map);
   builder.add_value("cluster_health", "0 is ok, 1 degraded and 2 offline.", summary.health);
   builder.add_value("cluster_stopped", "Whether the cluster is stopped.", map.settings.is_stopping);
-  builder.add_value("cluster_volumes", "Volumes.", map.volumes->size());
+  builder.add_value("cluster_volumes", "Volumes.", count_live_volumes(map));
+  builder.add_value("cluster_deleted_volumes", "Volumes that can be undeleted.",
+                    map.volumes->size() - count_live_volumes(map));
   builder.add_value("cluster_provisioned_bytes", "The sum of the volumes' sizes.",
                     compute_provisioned_bytes(map));
   builder.add_value("cluster_pool_replicas", "The target number of pool replicas.",

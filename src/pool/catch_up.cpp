@@ -248,6 +248,7 @@ void CatchUp::handle_blocked_copy(uint32_t base_index) {
   const BaseSlice& base = context_.get_base(base_index);
   if (!is_fully_redundant(context_.get_map(), base)) {
     context_.usage_reporter.record_blocked_copy();
+    context_.purger.record_wait();
   } else if (!context_.store.can_grow(kBlocksPerExtent, false) &&
              !context_.store.get_index().get_replica(base_index).get_extents().empty()) {
     // Hosts' writes keep filling the target of a move, and would wait once it has no space.

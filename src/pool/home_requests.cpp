@@ -42,7 +42,9 @@ PoolStatus HomeRequests::get_write_status(int error) const {
   const bool is_replaceable =
       error == ENOSPC && context_.is_serving &&
       check_drain_targets(map, *map.find_node(context_.get_shard_id().node));
-  return is_replaceable ? PoolStatus::kUnavailable : get_commit_status(error);
+  const bool may_get_space =
+      is_replaceable || (error == ENOSPC && context_.purger.can_free_space());
+  return may_get_space ? PoolStatus::kUnavailable : get_commit_status(error);
 }
 
 PoolStatus HomeRequests::check_home(const RequestOrigin& origin, RoutingKey key) const {
@@ -207,7 +209,7 @@ void HomeRequests::start_write(const Write& write, ByteSpan records) {
     record_probe("pool.no_space");
     // The pending count is an upper bound, so the write may fit once those blocks have committed.
     // A syncing replica may be replaced, and must not fail the flush of an overwrite.
-    const bool may_fit = is_syncing || can_grow(new_count);
+    const bool may_fit = is_syncing || can_grow(new_count) || context_.purger.request_space();
     context_.send_reply(write.origin, may_fit ? PoolStatus::kUnavailable : PoolStatus::kNoSpace);
     return;
   }
@@ -363,6 +365,10 @@ Task<> HomeRequests::check_space(RequestOrigin origin, PoolSpaceRequest request)
     status = context_.store.get_log().get_error() == ENOSPC
                  ? get_write_status(ENOSPC)
                  : space_checker_.check_write(id, request, pending_new_block_count_);
+  }
+  if (status == PoolStatus::kDeferred) context_.purger.record_wait();
+  if (status == PoolStatus::kNoSpace && context_.purger.request_space()) {
+    status = PoolStatus::kDeferred;
   }
   context_.send_reply(origin, status);
 }

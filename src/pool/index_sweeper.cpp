@@ -199,8 +199,7 @@ Task<> IndexSweeper::collect_tombstones(Replica& replica) {
 }
 
 bool IndexSweeper::has_obsolete_extents() const {
-  return !index_.get_discarded_directories().empty() ||
-         swept_volume_count_ != index_.get_deleted_volume_count();
+  return !index_.get_discarded_directories().empty() || has_purged_volumes();
 }
 
 void IndexSweeper::start_sweep() {

@@ -28,6 +28,10 @@ class IndexSweeper {
   void set_checkpointing(bool is_checkpointing) { is_checkpointing_ = is_checkpointing; }
   // Whether deleted volumes or discarded replicas may still have live slots.
   [[nodiscard]] bool has_obsolete_extents() const;
+  // The same for only the volumes, which the map no longer has.
+  [[nodiscard]] bool has_purged_volumes() const {
+    return swept_volume_count_ != index_.get_deleted_volume_count();
+  }
 
  private:
   Task<> visit_replicas(std::map<uint32_t, Replica>::iterator& next_replica, const Visitor& visit);

@@ -105,6 +105,7 @@ class PoolShard::Implementation final : public MessageHandler {
     if (has_served_) store_.set_map(map);
     if (!context_.is_serving) return;
     context_.reservations.handle_map(previous);
+    context_.purger.handle_map(previous);
     catch_up_.handle_map(previous);
     report_markers(previous);
   }
@@ -142,6 +143,7 @@ class PoolShard::Implementation final : public MessageHandler {
     context_.metrics.stored_blocks.try_apply_changes(
         store_.get_index().get_cache().get_block_count_changes());
     context_.reservations.handle_tick();
+    context_.purger.handle_tick();
     context_.space_reporter.handle_tick();
     context_.usage_reporter.handle_tick();
     file_system_monitor_.handle_tick();

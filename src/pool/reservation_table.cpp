@@ -43,6 +43,7 @@ bool ReservationTable::handle_request(const RequestOrigin& origin, ByteSpan body
   if (is_rule_enabled("pool.transfer_reservations")) {
     orphaned_block_count_ -= std::min(orphaned_block_count_, request->inherited_block_count);
   }
+  if (request->needs_purge != 0) context_.purger.request_space();
   Reservation reservation{request->held, request->credit, origin.map_version};
   const bool has_newer_map = reservations_[origin.sender].map_version < origin.map_version;
   set_reservation(origin.sender, reservation);

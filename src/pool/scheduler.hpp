@@ -41,6 +41,7 @@ class Scheduler {
 
   [[nodiscard]] Timestamp get_time() const { return reactor_.get_time(); }
   [[nodiscard]] Duration get_tick_interval() const { return tick_interval_; }
+  [[nodiscard]] uint64_t get_wall_time() const { return reactor_.get_wall_time(); }
   void expect_input() { reactor_.expect_input(); }
   uint64_t generate_random() { return reactor_.generate_random(); }
 

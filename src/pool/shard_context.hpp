@@ -8,6 +8,7 @@
 #include "pool/space_reporter.hpp"
 #include "pool/tombstone_limiter.hpp"
 #include "pool/usage_reporter.hpp"
+#include "pool/volume_purger.hpp"
 #include "wire/messenger.hpp"
 #include "wire/pool_messages.hpp"
 
@@ -46,6 +47,7 @@ struct ShardContext {
   TombstoneLimiter tombstones{*this};
   SpaceReporter space_reporter{*this};
   UsageReporter usage_reporter{*this};
+  VolumePurger purger{*this};
 
   [[nodiscard]] const ClusterMap& get_map() const { return *messenger.get_map(); }
   [[nodiscard]] ShardId get_shard_id() const { return messenger.get_identity().shard; }

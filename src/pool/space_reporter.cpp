@@ -27,6 +27,7 @@ void SpaceReporter::describe_space(PoolReply& reply) const {
   reply.flags = (context_.store.is_full() ? kPoolIsFull : 0) |
                 (reservations.is_restricted() ? kPoolIsRestricted : 0) |
                 (reservations.expects_space() ? kPoolExpectsSpace : 0) |
+                (context_.purger.can_free_space() ? kPoolCanPurge : 0) |
                 (reservations.needs_destage() ? kPoolNeedsDestage : 0) |
                 (context_.tombstones.needs_floors() ? kPoolNeedsFloors : 0);
   reply.deletion_version = context_.tombstones.get_deletion_version();

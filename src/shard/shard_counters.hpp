@@ -76,6 +76,7 @@ struct ShardCounters {
 
   // Pool shards: the part of used_bytes that only snapshots need.
   Value pool_snapshot_bytes{};
+  Value pool_deleted_bytes{};  // Pool shards: the part of used_bytes that deleted volumes have.
 };
 
 // A reading of one shard's counters, or the sum of several readings. Serialized in replies.

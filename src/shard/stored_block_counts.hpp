@@ -30,6 +30,12 @@ class StoredBlockCounts {
     changes = BlockCountChanges();  // Frees the buckets too, which clear would visit each time.
   }
 
+  // Only for the thread that applies the changes.
+  [[nodiscard]] uint64_t get_count(VolumeId id) const {
+    const auto entry = counts_.find(id);
+    return entry == counts_.end() ? 0 : entry->second;
+  }
+
   void add_counts_to(std::map<VolumeId, uint64_t>& sums) const {
     const std::scoped_lock lock(mutex_);
     for (const auto& [id, count] : counts_) sums[id] += count;

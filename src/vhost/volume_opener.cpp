@@ -70,7 +70,7 @@ void VolumeOpener::close(AttachedVolume::CloseReason reason) {
 AttachedVolume::Status VolumeOpener::get_status() const {
   if (volume_) return volume_->get_status();
   const MapPointer map = store_.get_map();
-  const Volume* volume = map != nullptr ? map->find_volume(target_.volume_id) : nullptr;
+  const Volume* volume = map != nullptr ? map->find_live_volume(target_.volume_id) : nullptr;
   if (volume == nullptr) return {};
   return {volume->size, VolumeView(*map, cluster_.get_host_name()).get_access(volume->id)};
 }

@@ -114,6 +114,7 @@ struct PoolReserveRequest {
   PoolSpace demand;     // For the writes that wait. Granted whole or not at all.
   // The blocks of `held` that new homes have taken over since the previous request.
   uint64_t inherited_block_count = 0;
+  uint64_t needs_purge = 0;  // 1 if a write exceeds the largest demand, and waits (kPoolCanPurge).
 };
 
 // kPoolListExtents: followed by the 4-byte indexes of base slices whose replicas are in sync. The
@@ -152,6 +153,8 @@ inline constexpr uint32_t kPoolNeedsFloors = 1U << 2;
 inline constexpr uint32_t kPoolIsRestricted = 1U << 3;
 // A fault has lowered the largest demand, so a write that exceeds it waits instead of failing.
 inline constexpr uint32_t kPoolExpectsSpace = 1U << 4;
+// Deleted volumes have blocks in the shard. Such a write waits too, and asks for their purge.
+inline constexpr uint32_t kPoolCanPurge = 1U << 5;
 
 struct PoolReply {
   uint64_t tag = 0;

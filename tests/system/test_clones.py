@@ -23,7 +23,7 @@ def create_clone(cluster, parent_name, clone_name):
 
 def purge_volume(cluster, name):
     cluster.run_command("volume", "delete", name, "--accept-data-loss", "--with-snapshots",
-                        "--detach")
+                        "--detach", "--purge")
 
 
 def change_volume(cluster, name, data, generator):

@@ -56,7 +56,7 @@ def test_health_returns_once_the_unreadable_block_is_gone(damaged_cluster, remed
     elif remedy == "trim":
         open_disk(damaged_cluster, "disk").trim(BLOCK_SIZE, MIB)
     else:
-        damaged_cluster.run_command("volume", "delete", "disk", "--accept-data-loss")
+        damaged_cluster.run_command("volume", "delete", "disk", "--accept-data-loss", "--purge")
     damaged_cluster.wait_for_health()
     empty_caches(damaged_cluster)
     damaged_cluster.wait_for_health()

@@ -27,7 +27,7 @@ def test_deleting_a_volume_frees_space(start_cluster, size, timeout_seconds):
         create_filled_volume(cluster, "spare", size, "write-through")
         for directory in directories:
             fill_file_system(directory)
-        cluster.run_command("volume", "delete", "spare", "--accept-data-loss")
+        cluster.run_command("volume", "delete", "spare", "--accept-data-loss", "--purge")
         try:
             wait_until(
                 lambda: all(shutil.disk_usage(path).free >= size // 2 for path in directories),

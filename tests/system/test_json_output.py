@@ -61,6 +61,10 @@ COMMAND_LINES = """
     recover
     volume rename disk other
     volume delete other
+    volume list --deleted
+    volume undelete other
+    volume delete other
+    volume purge other
     session list
     session close agent
     bench --workload vireo --set data_size=16M --hosts 2 --volumes 2 --warmup 0 --duration 0.5

@@ -146,7 +146,7 @@ def test_clones_of_a_group_snapshot_have_every_earlier_commit(start_cluster):
     for name in ("data", "log"):
         cluster.run_command("volume", "clone", f"{name}@now", f"{name}-clone")
     cluster.run_command("volume", "delete", "data", "--with-snapshots", "--accept-data-loss",
-                        "--detach")
+                        "--detach", "--purge")
     with mount_data_and_log(cluster, host, "data-clone", "log-clone") as database:
         with database.run_server():
             stored_ids = set(database.run_query("SELECT id FROM pgbench_history").split())

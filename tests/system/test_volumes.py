@@ -119,7 +119,7 @@ def test_a_paused_controller_does_not_destage_a_deleted_volume(start_cluster):
     data = create_filled_volume(cluster, "disk", 96 * MIB)
     assert cluster.get_node_status("controller-1")["dirty_bytes"] > 0
     with cluster.pause_node("controller-1"):
-        cluster.run_command("volume", "delete", "disk", "--accept-data-loss")
+        cluster.run_command("volume", "delete", "disk", "--accept-data-loss", "--purge")
         cluster.wait_for_state("controller-1", "down")
     cluster.wait_for_state("controller-1", "up")
     cluster.run_command("cluster", "stop")

@@ -236,8 +236,8 @@ Result<VolumeId> Benchmark::find_log_volume(const Workload& workload) {
 
 Result<void> Benchmark::delete_volumes() {
   if (volume_names_.empty()) return {};
-  const auto reply =
-      admin_.send_request({.operation = AdminOperation::kDeleteVolumes, .names = volume_names_});
+  const auto reply = admin_.send_request(
+      {.operation = AdminOperation::kDeleteVolumes, .names = volume_names_, .purges = true});
   if (reply) return {};
   return make_error(reply.error().code, "cannot delete the volumes {} to {}: {}",
                     volume_names_.front(), volume_names_.back(), reply.error().message);

@@ -52,7 +52,8 @@ def add_volumes(cluster: Target, names: list[str]) -> Iterator[None]:
     volume_names = [f"added-{index}" for index in range(ADDED_VOLUME_COUNT)]
     cluster.run_command("volume", "create", *volume_names, "--size=340G")
     yield
-    cluster.run_command("volume", "delete", *volume_names, "--accept-data-loss", "--detach")
+    cluster.run_command("volume", "delete", *volume_names, "--accept-data-loss", "--detach",
+                        "--purge")
 
 
 @dataclasses.dataclass(frozen=True)

@@ -289,7 +289,7 @@ IoStatus FlushCoordinator::check_access(const FlushRequest& request) const {
   const IoStatus status = context_.router.get_access_table().check_request(
       request.session_id, request.volume_id, false, request.map_version);
   if (status != IoStatus::kOk) return status;
-  const Volume* volume = context_.get_map().find_volume(request.volume_id);
+  const Volume* volume = context_.get_map().find_live_volume(request.volume_id);
   if (volume == nullptr) return IoStatus::kNoVolume;
   return !request.is_barrier && is_opened_before_recovery(*volume, request.open_version) &&
                  is_rule_enabled("flush_fails_after_loss")

@@ -12,7 +12,9 @@ namespace symblock {
 IoStatus SpacePlan::check_claims() const {
   for (const auto& [account, space] : claims) {
     if (account->may_grant(space)) continue;
-    return account->expects_space() ? IoStatus::kRetry : IoStatus::kNoSpace;
+    if (account->expects_space()) return IoStatus::kRetry;
+    account->needs_purge = account->can_purge() && is_rule_enabled("request_purge_for_payload");
+    return account->needs_purge ? IoStatus::kRetry : IoStatus::kNoSpace;
   }
   return IoStatus::kOk;
 }

@@ -11,7 +11,8 @@ namespace symblock {
 
 struct SpacePlan {
   // Returns kOk if the pool shards can grant the claims once other writes have released theirs,
-  // kRetry if they may once a fault has ended, and otherwise kNoSpace.
+  // kRetry if they may after the end of a fault or after a purge, which it then requests, and
+  // otherwise kNoSpace.
   [[nodiscard]] IoStatus check_claims() const;
 
   SpaceClaims claims;

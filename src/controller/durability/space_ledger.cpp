@@ -15,7 +15,8 @@ constexpr uint64_t kReportDivisor = 4;
 // Several waiters share a demand, up to this fraction of the largest one that can be granted.
 constexpr uint64_t kDemandDivisor = 8;
 // The flags that stay valid while the pool shard is unreachable.
-constexpr uint32_t kAdmissionFlags = kPoolIsFull | kPoolIsRestricted | kPoolExpectsSpace;
+constexpr uint32_t kAdmissionFlags =
+    kPoolIsFull | kPoolIsRestricted | kPoolExpectsSpace | kPoolCanPurge;
 
 }  // namespace
 
@@ -151,7 +152,7 @@ void SpaceLedger::serve_waiters(SpaceAccount& account) {
 
 bool SpaceLedger::needs_request(const SpaceAccount& account) {
   if (account.is_request_in_flight) return false;
-  if (!account.reported_held) return !account.is_backing_off;
+  if (!account.reported_held || account.needs_purge) return !account.is_backing_off;
   const uint64_t limit = account.report.credit_limit;
   const auto [low_count, high_count] =
       std::minmax({account.held.get_block_count(), account.reported_held->get_block_count()});
@@ -178,10 +179,12 @@ PoolSpace SpaceLedger::collect_demand(SpaceAccount& account) {
 void SpaceLedger::send_request(SpaceAccount& account) {
   account.credit = std::min(account.credit, static_cast<int64_t>(account.report.credit_limit));
   const int64_t overdraft = std::max<int64_t>(-account.credit, 0);
-  const PoolReserveRequest request{.held = account.held,
-                                   .credit = static_cast<uint64_t>(account.credit + overdraft),
-                                   .demand = collect_demand(account),
-                                   .inherited_block_count = account.inherited_block_count};
+  const PoolReserveRequest request{
+      .held = account.held,
+      .credit = static_cast<uint64_t>(account.credit + overdraft),
+      .demand = collect_demand(account),
+      .inherited_block_count = account.inherited_block_count,
+      .needs_purge = std::exchange(account.needs_purge, false) ? 1U : 0U};
   const auto finish_request = [=, this, &account](PoolStatus status, ByteSpan body) {
     handle_reply(account, request, overdraft, status, body);
   };

@@ -84,6 +84,7 @@ struct SpaceAccount {
     return credit >= static_cast<int64_t>(space.get_block_count());
   }
   [[nodiscard]] bool expects_space() const { return (report.flags & kPoolExpectsSpace) != 0; }
+  [[nodiscard]] bool can_purge() const { return (report.flags & kPoolCanPurge) != 0; }
   [[nodiscard]] bool needs_destage() const { return (report.flags & kPoolNeedsDestage) != 0; }
   [[nodiscard]] bool needs_floors() const { return (report.flags & kPoolNeedsFloors) != 0; }
 
@@ -98,6 +99,7 @@ struct SpaceAccount {
   bool is_request_in_flight = false;
   bool has_queued_demand = false;  // In the pool shard, until it is granted or withdrawn.
   bool is_backing_off = false;     // Until the next tick, announcement or change of `held`.
+  bool needs_purge = false;        // Until the next request, which a tick sends at the latest.
   bool is_scheduled = false;
 };
 

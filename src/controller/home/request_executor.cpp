@@ -231,7 +231,7 @@ IoStatus RequestExecutor::check_host_request(Request& request) const {
     return status;
   }
   const auto* volume = home_.shard.router.find_volume(header.volume_id);
-  if (volume == nullptr) return IoStatus::kNoVolume;
+  if (volume == nullptr || volume->is_deleted) return IoStatus::kNoVolume;
   request.policy = volume->policy;
   request.may_be_clone = volume->is_clone;
   if (header.offset + header.length > volume->size) return IoStatus::kOutOfRange;

@@ -110,7 +110,7 @@ class VolumeListing final : public Listing {
   // Otherwise the requests for single extents report the error.
   [[nodiscard]] bool is_permitted() const {
     const ClusterMap& map = context.get_map();
-    const Volume* volume = map.find_volume(request.volume_id);
+    const Volume* volume = map.find_live_volume(request.volume_id);
     return volume != nullptr && is_readable(map, *volume) &&
            context.router.get_access_table().check_request(
                request.session_id, volume->id, is_for_trim(), map.version) == IoStatus::kOk &&

@@ -193,7 +193,7 @@ IoStatus RequestAdmission::check_request(const Request& request) const {
     return status;
   }
   const auto* volume = router.find_volume(request.header.volume_id);
-  if (volume == nullptr) return IoStatus::kNoVolume;
+  if (volume == nullptr || volume->is_deleted) return IoStatus::kNoVolume;
   return request.header.offset + request.header.length > volume->size ? IoStatus::kOutOfRange
                                                                       : IoStatus::kOk;
 }

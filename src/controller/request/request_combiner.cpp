@@ -112,7 +112,7 @@ bool RequestCombiner::is_permitted(const Request& request) const {
   }
   const auto* volume = context_.router.find_volume(request.header.volume_id);
   return context_.router.check_permission(request) == IoStatus::kOk && volume != nullptr &&
-         !RequestRouter::has_stale_handle(request, *volume);
+         !volume->is_deleted && !RequestRouter::has_stale_handle(request, *volume);
 }
 
 }  // namespace symblock

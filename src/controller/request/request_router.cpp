@@ -443,6 +443,7 @@ void RequestRouter::handle_map(const ClusterMap* previous) {
              get_ignored_losses(*volume),
              needs_mark(*volume),
              !volume->ancestors.empty(),
+             volume->is_deleted(),
              entry.has_unreported_write,
              entry.writers,
              entry.session_writes};

@@ -32,6 +32,7 @@ class RequestRouter final : public ScheduledRequestHandler {
     LossVersions ignored_losses;
     bool needs_mark = false;
     bool is_clone = false;
+    bool is_deleted = false;                    // Its started writes and its destage continue.
     mutable bool has_unreported_write = false;  // Belongs to MarkReporter.
     mutable VolumeWriters writers;
     mutable LastWrites session_writes;  // Belongs to SoleWriterTable.

@@ -58,7 +58,7 @@ std::vector<VolumeId> BackupWorkload::list_closed_volumes() const {
   std::vector<VolumeId> ids;
   const MapPointer map = cluster_.get_map();
   for (const auto& [id, volume] : *map->volumes) {
-    if (volume.rollback_version != 0) ids.push_back(id);
+    if (volume.rollback_version != 0 && !volume.is_deleted()) ids.push_back(id);
   }
   return ids;
 }

@@ -127,6 +127,10 @@ void PromiseChecker::add_map(const MapPointer& map) {
       record_accepted_loss(previous, volume);
     }
     if (successor != nullptr) record_rollback_step(volume, *successor);
+    if (successor != nullptr && volume.is_deleted() && !successor->is_deleted()) {
+      record_probe("simulation.volume_undeleted");
+      acceptance_times_[id] = ++event_time_;
+    }
   }
 }
 
@@ -203,7 +207,8 @@ bool PromiseChecker::was_volume_closed(VolumeId volume_id, MapVersion version) c
 void PromiseChecker::check_removed_snapshots(const ClusterMap& previous, const ClusterMap& map) {
   for (const auto& [volume_id, cuts] : *previous.volume_cuts) {
     for (const SnapshotCut& cut : cuts) {
-      if (cut.close_version == kOpenCloseVersion || deleted_volumes_.contains(volume_id) ||
+      if (cut.close_version == kOpenCloseVersion ||
+          (deleted_volumes_.contains(volume_id) && map.find_volume(volume_id) == nullptr) ||
           find_cut(map.get_cuts(volume_id), cut.cut_version) != nullptr ||
           deleted_snapshots_.contains({volume_id, cut.cut_version}) ||
           ScheduleChecker::may_expire(map, previous, volume_id, cut.cut_version) ||
@@ -273,7 +278,9 @@ bool PromiseChecker::has_unreadable_ancestor(const HostRequest& request) const {
 bool PromiseChecker::is_snapshot_error_justified(const HostRequest& request) const {
   const MapPointer map = get_map();
   const VolumeHandle& handle = request.volume;
-  if (request.error == ENODEV) return !is_snapshot_durable(*map, handle.id, handle.cut_version);
+  if (request.error == ENODEV) {
+    return !is_snapshot_durable(*map, handle.id, handle.cut_version) || was_volume_deleted(request);
+  }
   return std::ranges::any_of(get_touched_blocks(request.offset, request.length), [&](auto block) {
     return damaged_blocks_.contains({handle.id, block}) ||
            is_snapshot_range_lost(map->get_base_slice(get_routing_key(handle.id, block)),
@@ -534,7 +541,7 @@ bool PromiseChecker::is_error_justified(const HostRequest& request) const {
   }
   switch (request.error) {
     case ENODEV:
-      return deleted_volumes_.contains(request.volume.id);
+      return was_volume_deleted(request);
     case EACCES:
       return request.may_be_denied;
     case ECANCELED:
@@ -548,6 +555,13 @@ bool PromiseChecker::is_error_justified(const HostRequest& request) const {
     default:
       return false;
   }
+}
+
+bool PromiseChecker::was_volume_deleted(const HostRequest& request) const {
+  return deleted_volumes_.contains(request.volume.id) &&
+         std::ranges::any_of(get_maps_since(request.host_map_version), [&](const MapPointer& map) {
+           return map->find_live_volume(request.volume.id) == nullptr;
+         });
 }
 
 bool PromiseChecker::is_space_error_justified(const HostRequest& request) const {

@@ -128,6 +128,7 @@ class PromiseChecker {
   void check_pool_losses(const ClusterMap& map);
   [[nodiscard]] size_t count_destroyed(const Incarnations& incarnations) const;
   [[nodiscard]] bool is_error_justified(const HostRequest& request) const;
+  [[nodiscard]] bool was_volume_deleted(const HostRequest& request) const;
   [[nodiscard]] bool is_space_error_justified(const HostRequest& request) const;
   [[nodiscard]] history::EventTime get_last_cut_time(const HostRequest& request) const;
   [[nodiscard]] bool is_io_error_justified(const HostRequest& request) const;

@@ -4,6 +4,7 @@
 
 #include "base/test_hooks.hpp"
 #include "block/storage_limits.hpp"
+#include "map/deleted_volumes.hpp"
 #include "simulation/cluster/backup_workload.hpp"
 #include "simulation/cluster/fault_injector.hpp"
 #include "simulation/cluster/snapshot_workload.hpp"
@@ -95,6 +96,7 @@ ClusterOptions draw_cluster_options(uint64_t seed) {
     options.controller.min_sole_writer_duration = 0s;
   }
   options.marks_final_state = seed % 13 != 0;
+  if (seed % 3 == 0) options.control.deleted_volume_retention = 300ms;
   options.has_unequal_disks = seed % 7 < 2;
   options.datagrams = draw_datagram_options(random);
   if (seed >= kFirstThreeReplicaSeed) {
@@ -122,6 +124,29 @@ bool has_request_memory(const SimulatedNode& node) {
          });
 }
 
+// Undeletes, reads and purges each volume that has stayed deleted through the faults.
+void check_deleted_volumes(SimulatedCluster& cluster, FaultInjector& faults) {
+  const MapPointer map = cluster.get_map();
+  for (const Volume* deleted : list_deleted_volumes(*map)) {
+    std::optional<Result<AdminReply>> reply;
+    cluster.run_admin_request({.operation = AdminOperation::kFetchMap});
+    cluster.submit_admin_request({.operation = AdminOperation::kUndeleteVolume,
+                                  .new_name = "undeleted",
+                                  .ids = {deleted->id}},
+                                 [&](const Result<AdminReply>& result) { reply = result; });
+    cluster.wait_until("the undeletion completes", [&] { return reply.has_value(); });
+    if (cluster.get_map()->find_volume(deleted->id) == nullptr) continue;
+    if (!*reply) throw SimulationFailure("undeletion failed: " + reply->error().message);
+    faults.recover_cluster();
+    if (deleted->rollback_version == 0)
+      cluster.read_back(Volume(*cluster.get_map()->find_volume(deleted->id)));
+    cluster.run_admin_request({.operation = AdminOperation::kDeleteVolumes,
+                               .names = {"undeleted"},
+                               .includes_snapshots = true,
+                               .purges = true});
+  }
+}
+
 void check_final_state(SimulatedCluster& cluster, RandomWorkload& workload, FaultInjector& faults,
                        std::optional<SnapshotWorkload>& snapshots,
                        std::optional<BackupWorkload>& backups) {
@@ -131,6 +156,7 @@ void check_final_state(SimulatedCluster& cluster, RandomWorkload& workload, Faul
   workload.set_paused(true);
   cluster.poll_until("the policy change completes", [&] { return !workload.is_changing_policy(); });
   cluster.wait_for_requests();
+  check_deleted_volumes(cluster, faults);
   for (const Volume& volume : workload.get_volumes()) cluster.read_back(volume);
   Random& random = cluster.get_world().get_random();
   if (snapshots && random.draw_chance(0.7)) snapshots->read_back();

@@ -191,9 +191,12 @@ void RandomWorkload::replace_volume() {
   cluster_.get_checker().begin_volume_deletion(volumes_[index].id);
   cluster_.submit_admin_request({.operation = AdminOperation::kDeleteVolumes,
                                  .names = {volumes_[index].name},
-                                 .includes_snapshots = true},
+                                 .includes_snapshots = true,
+                                 .purges = random_.draw_chance(0.3)},
                                 [this, index](const Result<AdminReply>& reply) {
-                                  if (reply) return create_replacement(index);
+                                  if (reply && random_.draw_chance(0.5))
+                                    return create_replacement(index);
+                                  if (reply) return schedule_undeletion(index);
                                   cluster_.get_environment().report_failure("deletion failed: {}",
                                                                             reply.error().message);
                                 });
@@ -224,6 +227,25 @@ void RandomWorkload::add_clone(AdminRequest command) {
                                    .purges = true},
                                   finish_deletion);
     volumes_.erase(volume);
+  });
+}
+
+// The volume may have been purged by then.
+void RandomWorkload::schedule_undeletion(size_t volume_index) {
+  const auto finish_undeletion = [this, volume_index](const Result<AdminReply>& reply) {
+    if (reply) {
+      is_replacing_volume_ = false;
+    } else if (reply.error().code == ENOENT) {
+      create_replacement(volume_index);
+    } else {
+      cluster_.get_environment().report_failure("undeletion failed: {}", reply.error().message);
+    }
+  };
+  cluster_.get_world().schedule(random_.draw_duration(10us, 500ms), [=, this] {
+    const Volume& volume = volumes_[volume_index];
+    cluster_.submit_admin_request(
+        {.operation = AdminOperation::kUndeleteVolume, .new_name = volume.name, .ids = {volume.id}},
+        finish_undeletion);
   });
 }
 

@@ -30,7 +30,8 @@ class RandomWorkload {
   std::set<RoutingKey> draw_keys();
   void set_paused(bool is_paused) { is_paused_ = is_paused; }
   [[nodiscard]] bool is_paused() const { return is_paused_; }
-  // In the background, deletes a volume that is in use and creates another with its name.
+  // In the background, deletes a volume that is in use, and undeletes it or creates another with
+  // its name.
   void replace_volume();
   // In the background, sends `command`, which clones a snapshot, and starts to use the clone. It
   // may purge any volume instead, such as the parent.
@@ -50,6 +51,7 @@ class RandomWorkload {
   uint64_t draw_cold_radius();
   WritePolicy draw_policy();
   void change_policy();
+  void schedule_undeletion(size_t volume_index);
   void create_replacement(size_t volume_index);
 
   SimulatedCluster& cluster_;

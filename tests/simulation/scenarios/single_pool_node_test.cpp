@@ -67,8 +67,9 @@ TEST(SinglePoolNode, DeletedVolumeFreesTheCaches) {
       scenario.submit(0, kWrite, write_count++ * kBlocksPerExtent);
     scenario.restart_host(0);
     scenario.wait_for_hosts();
-    scenario.run_admin_request(
-        {.operation = AdminOperation::kDeleteVolumes, .names = {scenario.volume.name}});
+    scenario.run_admin_request({.operation = AdminOperation::kDeleteVolumes,
+                                .names = {scenario.volume.name},
+                                .purges = true});
     scenario.volume = kept_volume;
     for (uint64_t extent = 0; extent < write_count * 3 / 4; ++extent) {
       scenario.write(1, extent * kBlocksPerExtent + 1);

@@ -31,8 +31,9 @@ struct ReplicaNodes {
 bool has_pool_loss(Scenario& scenario) { return scenario.get_map()->newest_losses.pool != 0; }
 
 void write_and_cut_site_power(Scenario& scenario) {
-  scenario.run_admin_request(
-      {.operation = AdminOperation::kDeleteVolumes, .names = {scenario.volume.name}});
+  scenario.run_admin_request({.operation = AdminOperation::kDeleteVolumes,
+                              .names = {scenario.volume.name},
+                              .purges = true});
   scenario.use_new_volume(WritePolicy::kWriteThrough);
   scenario.write(0);
   for (SimulatedNode& node : scenario.get_nodes()) node.cut_power();

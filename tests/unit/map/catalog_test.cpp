@@ -62,6 +62,39 @@ TEST_F(CatalogTest, ResizesRenamesAndNeverReusesAnId) {
   EXPECT_EQ(get_map().find_volume("b")->id, 3);
 }
 
+TEST_F(CatalogTest, DeletedVolumeSharesItsNameWithItsSuccessor) {
+  create({"a"});
+  EXPECT_EQ(run_request({.operation = kDeleteVolumes, .names = {"a"}}), 0);
+  EXPECT_EQ(get_map().find_volume("a"), nullptr);
+  create({"a"});
+  EXPECT_EQ(run_request({.operation = kUndeleteVolume, .new_name = "a", .ids = {1}}), EEXIST);
+  EXPECT_EQ(run_request({.operation = kPurgeVolumes, .ids = {1, 2}}), ECANCELED);
+  EXPECT_EQ(run_request({.operation = kPurgeVolumes, .ids = {1}}), 0);
+  EXPECT_EQ(get_map().find_volume("a")->id, 2);
+  EXPECT_EQ(run_request({.operation = kUndeleteVolume, .new_name = "b", .ids = {1}}), ENOENT);
+}
+
+TEST_F(CatalogTest, DelayedPurgeSparesAVolumeThatWasDeletedAgain) {
+  create({"a"});
+  run_request({.operation = kDeleteVolumes, .names = {"a"}});
+  const AdminEnvelope purge = make_envelope({.operation = kPurgeVolumes, .ids = {1}});
+  EXPECT_EQ(run_request({.operation = kUndeleteVolume, .new_name = "b", .ids = {1}}), 0);
+  run_request({.operation = kDeleteVolumes, .names = {"b"}});
+  EXPECT_EQ(execute(purge).error.code, ECANCELED);
+  EXPECT_NE(get_map().find_volume(VolumeId{1}), nullptr);
+}
+
+TEST_F(CatalogTest, CreationAtTheLimitPurgesTheOldestDeletedVolume) {
+  std::vector<std::string> names(kMaxVolumeCount);
+  for (size_t index = 0; index < names.size(); ++index) names[index] = std::to_string(index + 1);
+  ASSERT_EQ(create(names), 0);
+  for (const char* name : {"2", "1"}) run_request({.operation = kDeleteVolumes, .names = {name}});
+  EXPECT_EQ(create({"a", "b", "c"}), ENOSPC);
+  EXPECT_EQ(create({"a"}), 0);
+  EXPECT_EQ(get_map().find_volume(VolumeId{2}), nullptr);
+  EXPECT_NE(get_map().find_volume(VolumeId{1}), nullptr);
+}
+
 TEST_F(CatalogTest, SessionsOfOneVersionHaveDistinctIds) {
   commit([](MapEditor& editor) {
     const SessionId first = open_sessions(editor, "first", 0, 2).value();
@@ -131,7 +164,7 @@ TEST_F(CatalogTest, LateDuplicateOfARequestHasNoEffect) {
   EXPECT_EQ(get_map().receipts->size(), kMaxReceiptCount);
   EXPECT_TRUE(is_receipt_expired(get_map(), accepted));
   EXPECT_FALSE(commit([&](MapEditor& editor) { execute_admin_request(editor, accepted); }));
-  EXPECT_TRUE(get_map().volumes->empty());
+  EXPECT_TRUE(get_map().volume_ids->empty());
 }
 
 TEST_F(CatalogTest, LossIsAcceptedVolumeByVolume) {

@@ -1,0 +1,125 @@
+"""A deleted volume can be restored, until it is purged by a command or for space."""
+
+import errno
+import os
+
+import nbd
+import pytest
+
+from harness import wait_until
+from test_pool_space import SMALL_POOL, fill_pool
+from volume_data import (BLOCK_SIZE, LONG_DESTAGE_AGE, MIB, assert_contents, create_filled_volume,
+                         empty_caches, get_pool_used_bytes, open_disk, overwrite_volume)
+
+
+def delete_volume(cluster, name, *options):
+    cluster.run_command("volume", "delete", name, "--accept-data-loss", "--detach", *options)
+
+
+def list_deleted_names(cluster):
+    return [volume["name"] for volume in cluster.run_query("volume", "list", "--deleted")]
+
+
+def test_dirty_data_and_snapshots_return_after_a_controller_crash(start_cluster):
+    cluster = start_cluster(destage_age=LONG_DESTAGE_AGE)
+    snapshot_data = create_filled_volume(cluster, "disk")
+    cluster.run_command("snapshot", "create", "disk@first")
+    data = overwrite_volume(cluster, "disk")
+    cluster.create_host("web", "disk")
+    delete_volume(cluster, "disk", "--with-snapshots")
+    assert cluster.get_volume_names() == cluster.run_query("snapshot", "list") == []
+    assert cluster.get_error("volume", "show", "disk")["code"] == "not_found"
+    for name in ("disk", "disk@first"):
+        with pytest.raises(nbd.Error):
+            open_disk(cluster, name)
+    [entry] = cluster.run_query("volume", "list", "--deleted")
+    assert (entry["name"], entry["snapshot_count"]) == ("disk", 1)
+    assert entry["deletion_time"] < entry["expiry_time"]
+
+    cluster.destroy_nodes("controller-1")
+    cluster.wait_for_state("controller-1", "down")
+    cluster.wait_for_health()
+    cluster.run_command("volume", "undelete", "disk")
+    assert_contents(cluster, "disk", data)
+    assert_contents(cluster, "disk@first", snapshot_data)
+    assert cluster.run_query("volume", "show", "disk")["read_write_hosts"] == []
+    assert list_deleted_names(cluster) == []
+
+
+def test_old_clients_reach_neither_the_undeleted_volume_nor_its_successor(cluster):
+    data = create_filled_volume(cluster, "disk", MIB)
+    pinned_name = cluster.run_command("volume", "attach", "disk").stdout.strip()
+    disk = open_disk(cluster, pinned_name)
+    delete_volume(cluster, "disk")
+
+    def assert_refused():
+        with pytest.raises(nbd.Error) as raised:
+            wait_until(lambda: not disk.read(BLOCK_SIZE), "a failed read")
+        assert raised.value.errnum == errno.EIO
+        with pytest.raises(nbd.Error):
+            open_disk(cluster, pinned_name)
+
+    assert_refused()
+    new_data = create_filled_volume(cluster, "disk", MIB)
+    assert_refused()
+    assert cluster.get_error("volume", "undelete", "disk")["code"] == "already_exists"
+    cluster.run_command("volume", "undelete", "disk", "--name", "old")
+    assert_refused()
+    assert_contents(cluster, "old", data)
+    assert_contents(cluster, "disk", new_data)
+
+
+def test_volumes_of_one_name_are_told_apart_and_purged(cluster):
+    contents = []
+    for _ in range(3):
+        contents.append(create_filled_volume(cluster, "disk", 2 * MIB))
+        delete_volume(cluster, "disk")
+    empty_caches(cluster)
+    wait_until(lambda: cluster.get_status()["deleted_bytes"] == 6 * MIB, "the deleted bytes")
+    status = cluster.get_status()
+    assert (status["volume_count"], status["deleted_volume_count"]) == (0, 3)
+    assert "6 MiB of the pool is held by 3 deleted volumes" in cluster.run_command("status").stdout
+    first_id = cluster.run_query("volume", "list", "--deleted")[0]["id"]
+    assert "--id" in cluster.run_command("volume", "undelete", "disk", "--name", "last").stderr
+    assert_contents(cluster, "last", contents[-1])
+    cluster.run_command("volume", "undelete", "disk", "--id", first_id, "--name", "first")
+    assert_contents(cluster, "first", contents[0])
+
+    for arguments, code in [(("undelete", "disk", "--id", first_id), "not_found"),
+                            (("undelete", "disk", "--name", "a/b"), "invalid_argument"),
+                            (("undelete", "missing"), "not_found"),
+                            (("purge", "disk", "first"), "not_found")]:
+        assert cluster.get_error("volume", *arguments)["code"] == code
+    assert list_deleted_names(cluster) == ["disk"]
+    cluster.run_command("volume", "purge", "disk")
+    for name in ("first", "last"):
+        delete_volume(cluster, name, "--purge")
+    assert list_deleted_names(cluster) == []
+    wait_until(lambda: get_pool_used_bytes(cluster) == 0, "the space to return")
+
+
+def test_writes_purge_the_oldest_deleted_volume_instead_of_failing(start_cluster):
+    cluster = start_cluster(cache_size="32M", **SMALL_POOL)
+    filler, filler_data = fill_pool(cluster)
+    filler.trim(len(filler_data) // 2)
+    filler.handle.shutdown()
+    cluster.create_volume("empty", MIB)
+    delete_volume(cluster, "empty")
+    delete_volume(cluster, "filler")
+    kept_data = create_filled_volume(cluster, "kept", 2 * MIB)
+    delete_volume(cluster, "kept")
+    assert list_deleted_names(cluster) == ["empty", "filler", "kept"]
+
+    data = os.urandom(len(filler_data) * 3 // 4 // MIB * MIB)
+    cluster.create_volume("new", len(data))
+    disk = open_disk(cluster, "new")
+    disk.write(data[:4 * MIB])
+    cluster.destroy_nodes("controller-1")
+    disk.write(data[4 * MIB:], 4 * MIB)
+    disk.handle.flush()
+    assert list_deleted_names(cluster) == ["empty", "kept"]
+    [entry] = [entry for entry in cluster.run_query("audit", "list") if "purge" in entry["request"]]
+    assert '"filler"' in entry["request"] and "lacks space" in entry["request"]
+    cluster.run_command("volume", "undelete", "kept")
+    assert_contents(cluster, "kept", kept_data)
+    assert_contents(cluster, "new", data)

@@ -1,9 +1,12 @@
 """Three pool replicas: two destroyed disks, an absent machine, and changes of the count."""
 
+import json
+
 import pytest
 
 from fault_campaign.load import LoadOptions
 from harness import wait_until
+from test_fault_campaign import run_python
 from test_pool_space import fill_pool
 from verified_load import LOAD_FAILURE_TIMEOUT, run_verified_loads
 from volume_data import MIB, assert_contents, create_filled_volume, empty_caches, open_disk
@@ -109,3 +112,12 @@ def test_two_of_three_failure_domains_report_their_capacity(start_cluster):
     cluster.kill_nodes("pool-1")
     cluster.wait_for_state("pool-1", "down")
     assert cluster.get_status()["storable_bytes"] == pytest.approx(storable_bytes, rel=0.05)
+
+
+def test_a_filled_cluster_passes_the_replica_check(tmp_path):
+    result = run_python("-m", "replica_check", f"--dir={tmp_path / 'check'}", "--seed=1",
+                        "--percents=85", "--pool-capacity=128M", "--slices=128", "--rate=300")
+    [report] = json.loads(result.stdout)["clusters"]
+    assert (report["failures"], result.returncode) == ([], 0)
+    assert len(report["faults"]) == 4 and report["load"]["operations"] > 0
+    assert report["used_bytes"] >= report["usable_bytes"] * 85 // 100

@@ -1,0 +1,1 @@
+"""Checks what three pool replicas promise, on real processes."""

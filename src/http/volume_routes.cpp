@@ -1,4 +1,5 @@
 #include "http/paging.hpp"
+#include "management/deleted_volume_operations.hpp"
 #include "management/interruption_marks.hpp"
 #include "management/snapshot_operations.hpp"
 #include "management/volume_deletion.hpp"
@@ -99,7 +100,31 @@ Json handle_volume_deletion(ApiCall& call) {
   delete_volumes(call.connection, {.names = call.get_names(),
                                    .accept_data_loss = call.get_flag("accept_data_loss"),
                                    .detaches = call.get_flag("detach"),
-                                   .includes_snapshots = call.get_flag("with_snapshots")});
+                                   .includes_snapshots = call.get_flag("with_snapshots"),
+                                   .purges = call.get_flag("purge")});
+  return call.describe_change();
+}
+
+// Deleted volumes may share a name, so the cursor also has the ID.
+Json handle_deleted_volume_list(ApiCall& call) {
+  Json::array_t rows = describe_deleted_volumes(call.connection);
+  for (Json& row : rows) {
+    row["key"] =
+        fmt::format("{},{:020}", row["name"].get<std::string>(), row["id"].get<VolumeId>());
+  }
+  Json page = select_page(call, std::move(rows), "key");
+  for (Json& row : page["items"]) row.erase("key");
+  return page;
+}
+
+Json handle_volume_undeletion(ApiCall& call) {
+  undelete_volume(call.connection,
+                  {call.get_string("name"), call.get_string("new_name"), call.get_integer("id")});
+  return call.describe_change();
+}
+
+Json handle_volume_purge(ApiCall& call) {
+  purge_volumes(call.connection, {call.get_names()});
   return call.describe_change();
 }
 
@@ -141,8 +166,19 @@ void add_volume_routes(ApiRoutes& routes) {
        {name,
         {"accept_data_loss", kBoolean, "Even if it holds data"},
         {"detach", kBoolean, "Even if it is attached"},
-        {"with_snapshots", kBoolean, "Also delete its snapshots"}},
+        {"with_snapshots", kBoolean, "Also delete its snapshots"},
+        {"purge", kBoolean, "At once and for good. It needs the role administrator"}},
        handle_volume_deletion},
+      {"GET", "/v1/deleted-volumes", "listDeletedVolumes", "List the volumes that can be undeleted",
+       kViewer, kPage, add_name_page_parameters({}), handle_deleted_volume_list},
+      {"POST", "/v1/deleted-volumes/{name}/undelete", "undeleteVolume",
+       "Restore a deleted volume and its snapshots", kOperator, kObject,
+       {name, {"new_name", kString, "Its new name"},
+        {"id", kInteger, "Its ID. By default it is the last deleted one of that name", false, 1}},
+       handle_volume_undeletion},
+      {"DELETE", "/v1/deleted-volumes/{name}", "purgeVolumes",
+       "Free the space of every deleted volume of this name", kAdministrator, kObject, {name},
+       handle_volume_purge},
       {"POST", "/v1/volumes/{name}/resize", "resizeVolume", "Grow a volume", kOperator, kObject,
        {name, size, {"allow_large_growth", kBoolean, "Even to 100 times its size or more"}},
        handle_volume_resize},

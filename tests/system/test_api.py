@@ -51,6 +51,11 @@ ROUTE_CALLS = [
     ("operator", "DELETE /v1/hosts/web", None),
     ("operator", "POST /v1/volumes/disk/rename", {"new_name": "other"}),
     ("operator", "DELETE /v1/volumes/other?with_snapshots=true", None),
+    ("viewer", "GET /v1/deleted-volumes", None),
+    ("operator", "POST /v1/deleted-volumes/other/undelete", {"new_name": "disk"}),
+    ("administrator", "DELETE /v1/volumes/disk?with_snapshots=true&purge=true", None),
+    ("operator", "DELETE /v1/volumes/clone?with_snapshots=true&accept_data_loss=true", None),
+    ("administrator", "DELETE /v1/deleted-volumes/clone", None),
     ("administrator", "POST /v1/administrators", {"name": "monitor", "role": "viewer"}),
     ("viewer", "GET /v1/administrators", None),
     ("administrator", "DELETE /v1/administrators/monitor", None),
@@ -194,6 +199,10 @@ def test_lists_have_filters_and_pages(cluster, client):
     volume = client.call_route("GET", "/v1/volumes/db-1")
     assert (volume["max_iops"], volume["weight"]) == (500, 7)
     assert volume.keys() == cluster.run_query("volume", "show", "db-1").keys()
+    for _ in range(2):
+        client.call_route("POST", "/v1/volumes", {"name": "scratch", "size_bytes": MIB})
+        client.call_route("DELETE", "/v1/volumes/scratch?detach=true&accept_data_loss=true")
+    assert list_names(client, "/v1/deleted-volumes", limit=1) == ["scratch", "scratch"]
 
 
 def test_changes_take_effect_once_through_crashes(cluster, client):

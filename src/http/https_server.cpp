@@ -12,6 +12,7 @@
 #include <list>
 #include <sstream>
 #include <thread>
+#include <tuple>
 
 #include "base/resource_shortage.hpp"
 #include "io/endpoint_text.hpp"
@@ -61,7 +62,7 @@ class HttpsConnection : public std::enable_shared_from_this<HttpsConnection> {
     if (!get_socket().is_open()) return;
     connections_.erase(position_);
     beast::error_code ignored_error;
-    get_socket().close(ignored_error);
+    std::ignore = get_socket().close(ignored_error);
   }
 
  private:
@@ -87,7 +88,7 @@ class HttpsConnection : public std::enable_shared_from_this<HttpsConnection> {
     timer_.async_wait([weak_self = weak_from_this()](beast::error_code error) {
       const auto self = weak_self.lock();
       if (error || !self || self->timer_.expiry() > std::chrono::steady_clock::now()) return;
-      self->get_socket().cancel(error);
+      std::ignore = self->get_socket().cancel(error);
       self->set_timeout(std::chrono::milliseconds(1));
     });
   }
@@ -201,7 +202,7 @@ class HttpsConnection : public std::enable_shared_from_this<HttpsConnection> {
   // A close with unread input resets the connection, and the client would lose the response.
   void linger_before_close() {
     beast::error_code error;
-    get_socket().shutdown(tcp::socket::shutdown_send, error);
+    std::ignore = get_socket().shutdown(tcp::socket::shutdown_send, error);
     set_timeout(kLingerTimeout);
     input_.clear();
     discard_input(error, 0);
@@ -262,7 +263,7 @@ class HttpsServer final : public Registration {
         retry_timer_.expires_after(kAcceptRetryDelay);
         return retry_timer_.async_wait([this](beast::error_code) { accept_connection(); });
       }
-      socket.set_option(tcp::no_delay(true), error);
+      std::ignore = socket.set_option(tcp::no_delay(true), error);
       if (try_free_connection()) {
         std::make_shared<HttpsConnection>(std::move(socket), tls_context_, handler_, connections_)
             ->start_handshake();

@@ -74,3 +74,21 @@ therefore stands for one replica only. Test: `PoolPlacement.DestroyedReplacement
 
 Seed 8000000042 found a wrong answer that does not depend on the replica count. A resumed intent skipped a part whose caches were lost, and left a completion record,
 so the host's retry was acknowledged. A duplicate now fails while a block of its range is lost. Test: `ResumedWrite.FailsIfItHasSkippedALostPart`.
+
+With [interim homes](interim-homes.md), 7,120 new seeds ran without a failure, 3,380 of them with three replicas. They came from four builds, and the last 1,870 had [undelete](undelete.md).
+That is far below the goal of 100,000.
+
+## On real processes
+
+`replica_check` ran with the seeds 2 to 4: six machines with 512 MiB each, at 30, 60 and 85% of `usable_bytes`, under 1,000 requests/s with flushes. All shared six busy cores.
+The 36 faults caused no failed request and no wrong data, and showed no bug.
+
+| Fault | Redundant before the repair |
+|---|---|
+| Two destroyed disks | At 30 and 60%. At 85%, `status` said that the rebuild was blocked, and it ended once the disks were replaced. |
+| A disk, and then a machine while 100 to 133 slices were degraded | The same |
+| A shutdown, and one machine does not start | Not awaited, because that rebuild is delayed by 5 minutes. |
+| A power failure, and one machine does not start. One volume was dirty, and the others `write-through`. | At every level |
+
+The longest stall was 6.1 s, in runs that restart all nodes twice. The tool's first version overwrote data between the two failures, by which time a small rebuild had ended.
+It also filled only 81.5% for 85%, because `usable_bytes` grows as the index pages are written.

@@ -6,7 +6,7 @@ import urllib.request
 def scrape_nodes(cluster, role=None):
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     return {node.name: opener.open(node.metrics_uri, timeout=60).read().decode()
-            for node in cluster.get_nodes(role) if node.role != "etcd" and
+            for node in cluster.get_nodes(role) if node.role not in ("etcd", "api") and
             cluster.find_process(node.name)}
 
 

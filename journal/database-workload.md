@@ -53,3 +53,19 @@ Reading only those needs a bit per slot, or 32 MiB per TiB, and collection also 
 - **Steps of 5 to 8 ms at the end of a batch.** The trace included the control thread. A trace of only the shards' last phase found no step above 1 ms after the prefill.
 - **Hosts that stay on a shard's CPU once they are there.** After 100 ms of being forced there, they left within a second.
 - **TCP.** 85% of a bursty load's requests use TCP, but that is so in 0.3.0 too. Using only datagrams was not tried.
+
+## With hosts on their own CPUs
+
+With [separate CPUs](hosts-on-their-own-cpus.md) and 2 shards, plain requests stayed within 1 ms through a crash at 100,000 ops/s with the commit logs, and at 141,000 without them.
+But those crashes stalled some request for 1.4 and 2.9 s. Single runs on another VM, with the disk's counters:
+
+| | Steal time, % | Longest read; write; flush, s | The disk before the crash | Re-mirroring, ms |
+|---|---|---|---|---|
+| 141,000 ops/s without logs | 10 | 0.35; 0.48; 0.51 | 500 MB/s, 870 syncs/s | 119-171 |
+| The same, with the pool and etcd in RAM | 8.6 | 0.31; 0.32; 0.58 | | 84-127 |
+| 100,000 with logs | 9.3 | 0.93; 2.2; 4.9 | Fell to 390 MB/s and 60 syncs/s | 97-115 |
+| 200,000 without logs | 0 | 1.3; 1.8; 9.7 | 500 MB/s, 50 syncs/s | 56-150 |
+| The same in RAM | 0 | 0.27; 0.28; 0.68 | | 53-117 |
+
+The stalls of seconds occur only while the disk is saturated, when flushes take 0.3 to 0.6 s even before the crash. Its limit changed between runs.
+Reads then wait too, although they need no pool, so the eviction's commit is the suspect: etcd shares that disk here. That was not measured apart.

@@ -105,7 +105,7 @@ Json describe_load(const Reading& first, const Reading& last, std::string_view o
   const NodeMetrics* node = last.status.find_balancer();
   const BalancerStatus balancer = node == nullptr ? BalancerStatus() : *node->balancer;
   const auto find_volume_name = [&](VolumeId id) {
-    const Volume* volume = map.find_volume(id);
+    const Volume* volume = map.find_live_volume(id);
     return volume == nullptr ? nullptr : &volume->name;
   };
   const auto find_host_name = [&](SessionId id) {

@@ -68,24 +68,27 @@ void SchedulePlanner::check_pool_space(bool is_periodic) {
                              {}, kMaxSpaceCheckWait);
 }
 
-// Another deletion helps only if the last one has stopped freeing space.
+// Another deletion helps only if the last one, or a purge, has stopped freeing space. The blocks of
+// deleted volumes count as free, because a full shard purges them.
 PoolPressure SchedulePlanner::measure_pressure(const std::vector<NodeMetrics>& reports,
                                                bool is_periodic) {
   PoolPressure pressure = PoolPressure::kLow;
-  uint64_t snapshot_bytes = 0;
+  uint64_t freeable_bytes = 0;
   for (const NodeMetrics& node : reports) {
     for (const ShardSample& shard : node.shards) {
-      snapshot_bytes += shard.pool_snapshot_bytes;
+      freeable_bytes += shard.pool_snapshot_bytes + shard.pool_deleted_bytes;
       if (shard.used_bytes * 100 <= shard.capacity_bytes * kHighPressurePercent) continue;
+      const uint64_t live_bytes =
+          shard.used_bytes - std::min(shard.used_bytes, shard.pool_deleted_bytes);
       const bool is_critical =
           shard.pool_snapshot_bytes != 0 &&
-          (shard.pool_full_shard_count != 0 ||
-           shard.used_bytes * 100 >= shard.capacity_bytes * kCriticalPressurePercent);
+          ((shard.pool_full_shard_count != 0 && shard.pool_deleted_bytes == 0) ||
+           live_bytes * 100 >= shard.capacity_bytes * kCriticalPressurePercent);
       pressure = std::max(pressure, is_critical ? PoolPressure::kCritical : PoolPressure::kHigh);
     }
   }
   const bool may_delete =
-      is_periodic && snapshot_bytes >= std::exchange(snapshot_bytes_, snapshot_bytes);
+      is_periodic && freeable_bytes >= std::exchange(freeable_bytes_, freeable_bytes);
   return may_delete ? pressure : std::min(pressure, PoolPressure::kHigh);
 }
 

@@ -24,7 +24,7 @@ class SchedulePlanner {
   MetricsCollector& collector_;
   bool is_busy_ = false;
   bool may_have_expired_snapshots_ = true;
-  uint64_t snapshot_bytes_ = 0;  // At the last periodic check.
+  uint64_t freeable_bytes_ = 0;  // At the last periodic check.
   Timestamp next_check_time_{};
   Timestamp next_space_check_time_{};
 };

@@ -74,6 +74,23 @@ Json describe_affected_volumes(const ClusterMap& map, const RecoveryOptions& opt
   return volumes;
 }
 
+// A clone has other keys than its ancestors, so its own ranges do not show their losses.
+void report_inherited_losses(ClusterConnection& connection, const ClusterMap& map,
+                             const RecoveryOptions& options) {
+  const auto precedes_loss = [&map](const Ancestor& ancestor) {
+    return ancestor.cut.cut_version <= map.newest_losses.pool;
+  };
+  std::vector<std::string> names;
+  for (const Volume* volume : select_volumes(map, options)) {
+    if (std::ranges::any_of(volume->ancestors, precedes_loss)) names.push_back(volume->name);
+  }
+  if (names.empty()) return;
+  connection.report_warning(fmt::format(
+      "these clones inherit from a snapshot that is older than a loss in the pool, so reads may "
+      "fail outside of the listed ranges, even after the loss is accepted: {}",
+      format_name_list(names)));
+}
+
 // Unlike a loss of caches, this one is no crash that a file system or a database survives.
 void require_no_pool_loss(const ClusterMap& map, const std::set<VolumeId>& lost_ids) {
   std::vector<std::string> names;
@@ -244,6 +261,7 @@ RecoveryReport recover_volumes(ClusterConnection& connection, const RecoveryOpti
       .volumes = describe_affected_volumes(
           *map, options, fetch_lost_volume_hosts(connection, *map, lost_ids, needs_detachment))};
   report.marks = list_pre_loss_marks(*map, options);
+  report_inherited_losses(connection, *map, options);
   if (!options.accept_data_loss) return report;
   if (!lost_ids.empty()) connection.apply_change(request);
   report.accepted_names = std::move(request.names);

@@ -22,19 +22,27 @@ Result<void> check_clone_limits(const ClusterMap& map, const VolumeSnapshot& par
   }
   size_t ancestor_count = clone_count * depth;
   std::set<MapVersion> cut_versions{parent.get_cut_version()};
+  const Volume* deleted_clone = nullptr;
   for (const auto& [id, volume] : *map.volumes) {
     ancestor_count += volume.ancestors.size();
     for (const Ancestor& ancestor : volume.ancestors) {
-      if (ancestor.volume_id == parent.volume->id) cut_versions.insert(ancestor.cut.cut_version);
+      if (ancestor.volume_id != parent.volume->id) continue;
+      cut_versions.insert(ancestor.cut.cut_version);
+      if (volume.is_deleted() && deleted_clone == nullptr) deleted_clone = &volume;
     }
   }
+  const std::string advice =
+      deleted_clone == nullptr
+          ? ""
+          : fmt::format("; deleted clones count until 'symblock volume purge', such as {:?}",
+                        deleted_clone->name);
   if (cut_versions.size() > kMaxClonedSnapshotCount) {
-    return make_error(ENOSPC, "{} other snapshots of volume {:?} have clones, which is the limit",
-                      kMaxClonedSnapshotCount, parent.volume->name);
+    return make_error(ENOSPC, "{} other snapshots of volume {:?} have clones, which is the limit{}",
+                      kMaxClonedSnapshotCount, parent.volume->name, advice);
   }
   if (ancestor_count <= kMaxAncestorCount) return {};
-  return make_error(ENOSPC, "the levels of all clones would add up to {}, and the limit is {}",
-                    ancestor_count, kMaxAncestorCount);
+  return make_error(ENOSPC, "the levels of all clones would add up to {}, and the limit is {}{}",
+                    ancestor_count, kMaxAncestorCount, advice);
 }
 
 }  // namespace

@@ -235,7 +235,7 @@ void add_volume_metrics(FamilyBuilder& builder, const ClusterMap& map,
                         const BalancerStatus& balancer) {
   const auto add_family = [&](const char* name, const char* help, auto get_value) {
     for (const ClientLoad& load : balancer.volumes) {
-      const Volume* volume = map.find_volume(load.id);
+      const Volume* volume = map.find_live_volume(load.id);
       if (volume == nullptr) continue;
       builder.add_value(name, help, std::invoke(get_value, load), {{"volume", volume->name}});
     }

@@ -9,8 +9,8 @@ from harness import wait_until
 from harness.disk import Disk
 from host_agent import run_agent
 from library_host import Host, call_function, expect_error
-from volume_data import (BLOCK_SIZE, MIB, assert_contents, create_filled_volume, empty_caches,
-                         open_disk, overwrite_volume, run_tool)
+from volume_data import (BLOCK_SIZE, MIB, assert_contents, assert_read_fails, create_filled_volume,
+                         empty_caches, open_disk, overwrite_volume, run_tool)
 
 SECTOR_SIZE = 512
 MAX_LEVEL = 8
@@ -188,3 +188,19 @@ def test_a_host_uses_a_clone_without_access_to_its_parent(library, cluster):
                             (("disk@v1", "other", "disk"), "already_exists")]:
         assert cluster.get_error("volume", "clone", *arguments)["code"] == code
     assert cluster.get_volume_names() == ["clone", "disk"]
+
+
+def test_recover_warns_of_a_clone_whose_purged_parent_has_lost_data(start_cluster):
+    cluster = start_cluster(pool_nodes=2)
+    create_filled_volume(cluster, "image", MIB)
+    create_clone(cluster, "image", "clone")
+    purge_volume(cluster, "image")
+    assert "inherit" not in cluster.run_command("recover").stderr
+    empty_caches(cluster)
+    cluster.destroy_nodes("pool-1", "pool-2")
+    for name in ("pool-1", "pool-2"):
+        cluster.start_node(name)
+    wait_until(lambda: cluster.run_query("volume", "show", "clone")["has_lost_data"], "the loss")
+    result = cluster.run_command("recover", "--all", "--accept-data-loss", "--zero-lost-data")
+    assert "even after the loss is accepted: clone" in result.stderr
+    assert_read_fails(cluster, "clone")

@@ -9,7 +9,7 @@ import nbd
 from harness import wait_until
 from node_metrics import list_values
 from test_pool_space import SMALL_POOL
-from volume_data import MIB, assert_contents, create_filled_volume, open_disk
+from volume_data import MIB, assert_contents, create_filled_volume, open_disk, overwrite_volume
 
 
 def list_snapshot_names(cluster, volume_name):
@@ -128,3 +128,23 @@ def test_refused_requests_change_no_schedule(cluster):
         cluster.get_error("schedule", "set", "daily", option, expected_status=2)
     [row] = cluster.run_query("schedule", "list")
     assert (row["interval_seconds"], row["keep_count"], row["volumes"]) == (86400, 200, ["a"])
+
+
+def test_deleted_volumes_cost_a_schedule_no_snapshot(start_cluster):
+    cluster = start_cluster(controllers=2, cache_size="32M", **SMALL_POOL)
+    create_filled_volume(cluster, "disk", MIB, "write-through")
+    cluster.run_command("schedule", "create", "often", "disk", "--every", "1s", "--keep", 200,
+                        "--when-full", "delete-oldest")
+    wait_for_run(cluster, "often")
+    overwrite_volume(cluster, "disk")
+    create_filled_volume(cluster, "old", 48 * MIB, "write-through")
+    cluster.run_command("volume", "delete", "old", "--accept-data-loss", "--detach")
+    names = list_snapshot_names(cluster, "disk")
+    capacity = cluster.get_status()["pool_nodes"][0]["capacity_bytes"]
+    create_filled_volume(cluster, "new", (capacity * 97 // 100 // MIB - 50) * MIB, "write-through")
+    # The planner checks the pool's space twice during these runs.
+    for _ in range(6):
+        wait_for_run(cluster, "often")
+    assert list_snapshot_names(cluster, "disk")[:len(names)] == names
+    node = cluster.get_status()["pool_nodes"][0]
+    assert node["used_bytes"] > 0.95 * node["capacity_bytes"]

@@ -7,9 +7,12 @@ import nbd
 import pytest
 
 from harness import wait_until
+from node_metrics import list_values
 from test_pool_space import SMALL_POOL, fill_pool
 from volume_data import (BLOCK_SIZE, LONG_DESTAGE_AGE, MIB, assert_contents, create_filled_volume,
                          empty_caches, get_pool_used_bytes, open_disk, overwrite_volume)
+
+MAX_CLONED_SNAPSHOT_COUNT = 48
 
 
 def delete_volume(cluster, name, *options):
@@ -123,3 +126,31 @@ def test_writes_purge_the_oldest_deleted_volume_instead_of_failing(start_cluster
     cluster.run_command("volume", "undelete", "kept")
     assert_contents(cluster, "kept", kept_data)
     assert_contents(cluster, "new", data)
+
+
+def test_a_deleted_volume_has_no_load_under_its_name(cluster):
+    """Its series would duplicate those of a new volume with that name."""
+    cluster.create_volume("disk", MIB)
+    disk = open_disk(cluster, "disk")
+
+    def list_rates():
+        return list_values(cluster, "volume_operations_per_second", 'volume="disk"', "controller")
+
+    wait_until(lambda: all(disk.read(BLOCK_SIZE) for _ in range(1000)) and list_rates(), "a rate")
+    disk.handle.shutdown()
+    delete_volume(cluster, "disk")
+    assert cluster.get_status()["deleted_volume_count"] == 1
+    assert list_rates() == [] and cluster.run_query("top")["volumes"] == []
+
+
+def test_the_limit_of_cloned_snapshots_names_a_deleted_clone(cluster):
+    cluster.create_volume("disk", MIB)
+    cluster.run_command("snapshot", "create", "disk@last")
+    for index in range(MAX_CLONED_SNAPSHOT_COUNT):
+        cluster.run_command("snapshot", "create", f"disk@s{index}")
+        cluster.run_command("volume", "clone", f"disk@s{index}", f"clone-{index}")
+    delete_volume(cluster, "clone-7")
+    message = cluster.get_error("volume", "clone", "disk@last", "new")["message"]
+    assert "volume purge" in message and "clone-7" in message
+    cluster.run_command("volume", "purge", "clone-7")
+    cluster.run_command("volume", "clone", "disk@last", "new")

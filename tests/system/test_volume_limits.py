@@ -19,6 +19,7 @@ QUEUE_DEPTH = 16
 CRASH_SECONDS = (3, 5, 7)
 # Takes ten minutes at one request per second.
 BACKLOG_COUNT = 600
+MAX_THREAD_MEMORY_SIZE = 512 * MIB
 
 
 def get_limits(cluster, name):
@@ -113,3 +114,20 @@ def test_throttled_volume_is_reported_and_delays_nothing_else(start_cluster, lib
     for cookie in cookies:
         disk.wait_for_request(cookie)
     assert disk.read(BLOCK_SIZE) == data
+
+
+@pytest.mark.xfail(reason="a throttled request keeps its buffer", strict=True,
+                   raises=pytest.fail.Exception)
+def test_large_throttled_reads_delay_no_other_volume(cluster):
+    names = [f"disk-{index}" for index in range(MAX_THREAD_MEMORY_SIZE // (32 * MIB))]
+    cluster.run_command("volume", "create", "other", *names, "--size", 32 * MIB)
+    cluster.run_command("volume", "set", *names, "--max-bandwidth", "64K")
+    disks = [open_disk(cluster, name) for name in names]
+    # A volume's first read is granted at once, and the next one waits for minutes.
+    for disk in disks:
+        disk.wait_for_request(disk.submit_read(16 * MIB, 0)[0])
+    for disk in disks:
+        disk.submit_read(32 * MIB, 0)
+    other_disk = open_disk(cluster, "other")
+    if not other_disk.poll_request(other_disk.submit_read(MIB, 0)[0], 5):
+        pytest.fail("a read of the volume without a limit waits")

@@ -11,7 +11,6 @@ namespace symblock::simulation {
 namespace {
 
 constexpr uint32_t kBacklogHostCount = 32;
-constexpr uint32_t kBacklogRequestCount = 2000;
 constexpr uint64_t kContendedBlockCount = 4;
 
 // The hosts write the blocks of one extent in turn, in a closed loop.
@@ -20,6 +19,7 @@ struct BacklogLoad {
   Duration round_time{};     // In which the home's link carries one request of each host.
   uint64_t block_count = kBlocksPerExtent;
   uint32_t memory_divisor = 1;
+  uint32_t request_count = 2000;
 };
 
 // Per request, from the start of the backlog to its end.
@@ -47,9 +47,9 @@ void run_closed_loop(Scenario& scenario, const BacklogLoad& load) {
     return !host.get_pending_requests().empty();
   };
   for (uint32_t count = 0;
-       count < kBacklogRequestCount || std::ranges::any_of(scenario.get_hosts(), has_requests);
+       count < load.request_count || std::ranges::any_of(scenario.get_hosts(), has_requests);
        scenario.run_for(1ms)) {
-    for (uint32_t index = 0; index < kBacklogHostCount && count < kBacklogRequestCount; ++index) {
+    for (uint32_t index = 0; index < kBacklogHostCount && count < load.request_count; ++index) {
       if (scenario.get_host(index).get_pending_requests().size() >= load.queue_depth) continue;
       scenario.submit(index, RequestType::kWrite, count++ % load.block_count);
     }
@@ -63,11 +63,11 @@ bool is_request_frame(const Frame& frame) {
          type == MessageType::kWriteChallenge || type == MessageType::kWriteConfirmation;
 }
 
-std::shared_ptr<BacklogCost> count_messages(Scenario& scenario) {
+std::shared_ptr<BacklogCost> count_messages(Scenario& scenario, uint32_t request_count) {
   auto cost = std::make_shared<BacklogCost>();
-  const auto count_message = [cost](size_t size) {
-    cost->message_count += 1.0 / kBacklogRequestCount;
-    if (size > kBlockSize) cost->payload_count += 1.0 / kBacklogRequestCount;
+  const auto count_message = [cost, request_count](size_t size) {
+    cost->message_count += 1.0 / request_count;
+    if (size > kBlockSize) cost->payload_count += 1.0 / request_count;
   };
   scenario.get_network().get_datagrams().set_filter([count_message](const Datagram& datagram) {
     if (!parse_segment_packet(datagram.bytes)) count_message(datagram.bytes.size());
@@ -95,13 +95,13 @@ BacklogCost measure_backlog_cost(const BacklogLoad& load, std::string_view disab
     scenario.run_for(500ms);
     const uint64_t start_count = world.get_event_count();
     const Timestamp start_time = world.get_time();
-    const std::shared_ptr<BacklogCost> cost = count_messages(scenario);
+    const std::shared_ptr<BacklogCost> cost = count_messages(scenario, load.request_count);
     run_closed_loop(scenario, load);
     result = *cost;
     const double idle_count = static_cast<double>(start_count - idle_start_count) *
                               ((world.get_time() - start_time) / 500.0ms);
     result.step_count = (static_cast<double>(world.get_event_count() - start_count) - idle_count) /
-                        kBacklogRequestCount;
+                        load.request_count;
     const MapPointer map = scenario.get_map();
     for (const auto& [id, node] : *map->nodes) {
       Scenario::require(node.is_up && !node.is_draining, "no drain");
@@ -126,8 +126,13 @@ TEST(BacklogCost, DoesNotGrowWithTheQueueDepth) {
   for (const uint32_t queue_depth : {8, 64}) {
     const BacklogCost cost = measure_backlog_cost({queue_depth, 2ms});
     EXPECT_LE(cost.message_count, 1.1 * base_cost.message_count);
-    EXPECT_LE(cost.payload_count, 1.01);
     EXPECT_LE(cost.step_count, base_cost.step_count);
+    // The first datagrams leave before any host can know of the backlog, and those that wait for
+    // more than 100 ms are retransmitted. That happens once, so this run fills the queues again.
+    EXPECT_LE(measure_backlog_cost(
+                  {.queue_depth = queue_depth, .round_time = 2ms, .request_count = 10'000})
+                  .payload_count,
+              1.005);
   }
 }
 

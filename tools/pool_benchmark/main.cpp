@@ -32,6 +32,29 @@ class StoreBenchmark : public BenchmarkStore {
                describe_steps());
   }
 
+  // Few writes are in flight, so that they rarely share an index page, as in a large file.
+  void measure_random_writes(uint64_t total_count, uint64_t range_count, bool is_uniform) {
+    constexpr uint32_t kRandomWriterCount = 4;
+    is_uniform_ = is_uniform;
+    remaining_count_ = static_cast<int64_t>(total_count);
+    const uint64_t slot_count = store.get_log().get_committed_slot_count();
+    const uint64_t relocated_bytes = metrics.pool_relocated_bytes;
+    const std::clock_t cpu_time = std::clock();
+    file->take_read_totals();
+    const double seconds =
+        run_tasks(kRandomWriterCount, [&] { return write_blocks(range_count, true); });
+    const auto count = static_cast<double>(total_count);
+    const SyntheticFile::ReadTotals reads = file->take_read_totals();
+    fmt::print(
+        "{:.0f} writes/s; per write: {:.1f} us of CPU, {:.2f} slots written, {:.2f} relocations, "
+        "{:.2f} reads of {:.1f} KiB in all\n",
+        count / seconds, static_cast<double>(std::clock() - cpu_time) * 1e6 / CLOCKS_PER_SEC / count,
+        (store.get_log().get_committed_slot_count() - slot_count) / count,
+        (metrics.pool_relocated_bytes - relocated_bytes) / count / kBlockSize,
+        reads.read_count / count, reads.byte_count / count / 1024);
+    std::fflush(stdout);
+  }
+
   // Commits single urgent blocks, one after the other, beside `writer_count` saturating writers.
   void measure_latency(const char* name, uint64_t range_count, uint32_t writer_count) {
     remaining_count_ = INT64_MAX;
@@ -58,6 +81,7 @@ class StoreBenchmark : public BenchmarkStore {
  private:
   // As in vireo-sustained, 80% of the writes go to the first 20% of each extent.
   uint64_t draw_block(uint64_t range_count) {
+    if (is_uniform_) return random() % range_count;
     constexpr uint32_t kHotCount = kBlocksPerExtent / 5;
     const uint64_t index = random() % 5 != 0
                                ? random() % kHotCount
@@ -112,6 +136,7 @@ class StoreBenchmark : public BenchmarkStore {
     }
   }
 
+  bool is_uniform_ = false;
   uint64_t next_block_ = 0;
   int64_t remaining_count_ = 0;
 };
@@ -134,6 +159,17 @@ void run_benchmarks(const std::string& path, uint64_t capacity, double fill_rati
   benchmark.measure_discard(1 << 20);
 }
 
+void run_random_writes(const std::string& path, uint64_t capacity, double fill_ratio,
+                       uint32_t round_count, const PoolOptions& options, bool is_uniform) {
+  const auto block_count = static_cast<uint64_t>(capacity * fill_ratio) / kBlockSize;
+  StoreBenchmark benchmark(path, capacity, options);
+  benchmark.start_store();
+  benchmark.measure_writes("fill", block_count, block_count, false);
+  for (uint32_t round = 0; round < round_count; ++round) {
+    benchmark.measure_random_writes(block_count / 2, block_count, is_uniform);
+  }
+}
+
 }  // namespace
 }  // namespace symblock::pool
 
@@ -153,9 +189,10 @@ int main(int argc, char** argv) {
       ->transform(CLI::AsSizeValue(false));
   std::string mode = "data";
   app.add_option("--mode", mode,
-                 "index omits the blocks; synthetic also generates the initial index pages; "
+                 "uniform and skewed overwrite half of the data per round, with few writes in "
+"flight; index omits the blocks; synthetic also generates the initial index pages; "
                  "snapshots is like index, for a volume with snapshots")
-      ->check(CLI::IsMember({"data", "index", "synthetic", "snapshots"}));
+      ->check(CLI::IsMember({"data", "uniform", "skewed", "index", "synthetic", "snapshots"}));
   uint32_t snapshot_count = 1;
   app.add_option("--snapshots", snapshot_count, "For --mode snapshots")
       ->check(CLI::Range(size_t{0}, symblock::kMaxVolumeSnapshotCount));
@@ -169,6 +206,9 @@ int main(int argc, char** argv) {
     const uint64_t extent_count = capacity_gib << 10;
     if (mode == "data") {
       symblock::pool::run_benchmarks(path, capacity, fill_ratio, round_count, options);
+    } else if (mode == "uniform" || mode == "skewed") {
+      symblock::pool::run_random_writes(path, capacity, fill_ratio, round_count, options,
+                                        mode == "uniform");
     } else if (mode == "snapshots") {
       symblock::pool::run_snapshot_benchmarks(path, capacity,
                                               static_cast<uint64_t>(extent_count * fill_ratio),

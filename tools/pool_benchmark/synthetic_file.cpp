@@ -19,6 +19,8 @@ SyntheticFile::SyntheticFile(std::unique_ptr<File> file, uint64_t extent_count)
                        kPageCopyCount * extent_count) {}
 
 void SyntheticFile::read(uint64_t offset, MutableByteSpan buffer, Callback callback) {
+  ++read_totals_.read_count;
+  read_totals_.byte_count += buffer.size();
   if (extent_count_ == 0 || offset + buffer.size() <= get_slot_offset(first_page_slot_) ||
       offset >= get_slot_offset(first_page_slot_ + kPageCopyCount * extent_count_)) {
     return file_->read(offset, buffer, std::move(callback));

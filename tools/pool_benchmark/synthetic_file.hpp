@@ -30,7 +30,15 @@ class SyntheticFile final : public File {
   void crash_at_checkpoint() { should_crash_ = true; }
   [[nodiscard]] bool has_crashed() const { return has_crashed_; }
 
+  struct ReadTotals {
+    uint64_t read_count = 0;
+    uint64_t byte_count = 0;
+  };
+  // Returns those since the last call.
+  ReadTotals take_read_totals() { return std::exchange(read_totals_, {}); }
+
  private:
+  ReadTotals read_totals_;
   // Fills a slot, and returns the encoded extent in it.
   ByteSpan generate_page(uint64_t extent, std::byte* slot_bytes) const;
 

@@ -413,15 +413,15 @@ Task<> PoolStore::run_collection(uint32_t segment) {
   const MutableByteSpan buffer = segment_buffers_->acquire_buffer();
   SegmentCollection collection(scheduler_, segments_, index_, segment, buffer);
   ++reading_collection_count_;
-  const bool is_readable = co_await collection.read_segment(background_file_);
+  const bool is_readable = co_await collection.read_live_slots(background_file_);
   --reading_collection_count_;
   is_maintenance_due_ = true;
   bool is_relocated = false;
-  if (collection.has_unreadable_slots()) ++metrics_.pool_disk_error_count;
   if (is_readable) {
     co_await collection.track_overwritten_blocks(loader_);
     is_relocated = co_await relocate_segment(segment, collection);
   }
+  if (collection.has_unreadable_slots()) ++metrics_.pool_disk_error_count;
   if (!is_relocated) co_await scheduler_.wait_for_tick();
   for (const StoredBlock& block : collection.get_damaged_blocks()) report_damaged_block(block);
   segment_buffers_->release_buffer(buffer);
@@ -477,6 +477,9 @@ Task<bool> PoolStore::relocate_segment(uint32_t segment, SegmentCollection& coll
       if (!is_loaded) co_return false;
     } else if (sweeper_.has_obsolete_extents()) {
       co_await scheduler_.wait_for_tick();
+    } else if (collection.has_skipped_slots()) {
+      const bool is_readable = co_await collection.read_segment(background_file_);
+      if (!is_readable) co_return false;
     } else if (!std::exchange(has_searched, true)) {
       co_await collection.search_index(sweeper_);
       // Without its slot header, an overwritten block is of no use.

@@ -1,21 +1,57 @@
 #include "pool/segment_collection.hpp"
 
+#include <numeric>
 #include <ranges>
 
 #include "base/test_hooks.hpp"
 #include "pool/page_writer.hpp"
 
 namespace symblock::pool {
+namespace {
+
+// Reading this many dead slots costs about as much as another read operation.
+constexpr uint32_t kMaxReadGap = 4;
+
+}  // namespace
 
 SegmentCollection::SegmentCollection(Scheduler& scheduler, const SegmentTable& segments,
                                      PoolIndex& index, uint32_t segment, MutableByteSpan buffer)
     : scheduler_(scheduler),
+      segments_(segments),
       index_(index),
       first_slot_(segment * segments.get_slots_per_segment()),
       end_slot_(first_slot_ + segments.get_slots_per_segment()),
       buffer_(buffer) {}
 
+Task<int> SegmentCollection::read_slots(File& file, std::span<const uint32_t> slots) {
+  std::vector<Task<int>> reads;
+  for (size_t first = 0, end = 1; first < slots.size(); first = end++) {
+    while (end < slots.size() && slots[end] - slots[end - 1] <= kMaxReadGap + 1) ++end;
+    const SlotRange range(slots[first], slots[end - 1] + 1);
+    reads.push_back(read_bytes(
+        file, range.offset, buffer_.subspan(range.offset - get_slot_offset(first_slot_), range.size)));
+  }
+  co_return co_await wait_for_all(reads);
+}
+
+Task<bool> SegmentCollection::read_live_slots(File& file) {
+  const std::set<uint32_t>& untracked_replicas =
+      index_.get_cache().get_overwritten_blocks().get_untracked_replicas();
+  std::optional<std::vector<uint32_t>> slots =
+      segments_.list_live_slots(first_slot_ / segments_.get_slots_per_segment());
+  if (slots && untracked_replicas.empty()) {
+    const int error = co_await read_slots(file, *slots);
+    if (error == 0) co_await list_slot_contents(std::move(*slots));
+    has_skipped_slots_ = error == 0 && untracked_replicas.empty();
+    if (has_skipped_slots_) co_return true;
+  }
+  co_return co_await read_segment(file);
+}
+
 Task<bool> SegmentCollection::read_segment(File& file) {
+  record_probe("pool.read_whole_segment");
+  has_skipped_slots_ = false;
+  blocks_.clear();
   const uint64_t first_offset = get_slot_offset(first_slot_);
   const int error = co_await read_bytes(file, first_offset, buffer_);
   if (error != 0 && !is_rule_enabled("pool.collect_readable_slots")) co_return false;
@@ -25,9 +61,17 @@ Task<bool> SegmentCollection::read_segment(File& file) {
     unreadable_slots_.insert(first_slot_ + offset / kSlotSize);
     unreadable_slots_.insert(first_slot_ + (offset + kBlockSize - 1) / kSlotSize);
   }
-  for (uint32_t slot = first_slot_; slot < end_slot_; ++slot) {
-    if (slot % kBlocksPerPart == 0)
+  std::vector<uint32_t> slots(end_slot_ - first_slot_);
+  std::iota(slots.begin(), slots.end(), first_slot_);
+  co_await list_slot_contents(std::move(slots));
+  co_return unreadable_slots_.size() < end_slot_ - first_slot_;
+}
+
+Task<> SegmentCollection::list_slot_contents(std::vector<uint32_t> slots) {
+  for (size_t index = 0; index < slots.size(); ++index) {
+    if (index % kBlocksPerPart == 0)
       co_await scheduler_.acquire_cpu_time(kBlocksPerPart * kBlockCost);
+    const uint32_t slot = slots[index];
     const auto header = load_value<SlotHeader>(get_slot_bytes(slot));
     if (header.address.volume_id != 0) {
       blocks_.push_back({header.address, header.version, slot, header.base_index});
@@ -37,7 +81,6 @@ Task<bool> SegmentCollection::read_segment(File& file) {
     const ExtentId id{page.base_index, get_extent_key(page.address)};
     if (contains_page(id)) page_ids_.insert(id);
   }
-  co_return unreadable_slots_.size() < end_slot_ - first_slot_;
 }
 
 Task<> SegmentCollection::track_overwritten_blocks(PageLoader& loader) {
@@ -65,6 +108,7 @@ Task<> SegmentCollection::track_overwritten_blocks(PageLoader& loader) {
 }
 
 Task<> SegmentCollection::search_index(IndexSweeper& sweeper) {
+  SYMBLOCK_CHECK(!has_skipped_slots_);
   record_probe("pool.collect_corrupt_header");
   return sweeper.visit_extents([this](const CachedExtent& extent) {
     const ExtentId id{extent.directory->base_index, extent.key};

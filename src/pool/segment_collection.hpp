@@ -15,12 +15,16 @@ class SegmentCollection {
   SegmentCollection(Scheduler& scheduler, const SegmentTable& segments, PoolIndex& index,
                     uint32_t segment, MutableByteSpan buffer);
 
-  // Also lists the blocks and pages that may be live. Returns false if no slot is readable.
+  // Both also list the blocks and pages that may be live, and return false if no slot is readable.
   Task<bool> read_segment(File& file);
+  // Reads the whole segment instead if a read fails, or if dead slots may have blocks to keep.
+  Task<bool> read_live_slots(File& file);
+  [[nodiscard]] bool has_skipped_slots() const { return has_skipped_slots_; }
   [[nodiscard]] bool has_unreadable_slots() const { return !unreadable_slots_.empty(); }
   // Adds the listed blocks that untracked replicas may restore to the OverwrittenBlocks.
   Task<> track_overwritten_blocks(PageLoader& loader);
-  // Lists those with corrupt slot headers, at the cost of reading the whole index.
+  // Lists those with corrupt slot headers, at the cost of reading the whole index. Requires
+  // that no slot is skipped.
   Task<> search_index(IndexSweeper& sweeper);
 
   // A pass visits the listed blocks and pages in parts, and forgets the dead ones. Returns an upper
@@ -40,6 +44,9 @@ class SegmentCollection {
   }
 
  private:
+  // Reads the ascending `slots` into the buffer, and returns 0 or an errno value.
+  Task<int> read_slots(File& file, std::span<const uint32_t> slots);
+  Task<> list_slot_contents(std::vector<uint32_t> slots);
   [[nodiscard]] bool contains_slot(uint32_t slot) const {
     return slot >= first_slot_ && slot < end_slot_;
   }
@@ -51,10 +58,12 @@ class SegmentCollection {
   [[nodiscard]] const std::byte* get_slot_bytes(uint32_t slot) const;
 
   Scheduler& scheduler_;
+  const SegmentTable& segments_;
   PoolIndex& index_;
   uint32_t first_slot_;
   uint32_t end_slot_;
   MutableByteSpan buffer_;
+  bool has_skipped_slots_ = false;
   std::set<uint32_t> unreadable_slots_;
   // The rest of the pass. Blocks come first.
   std::deque<StoredBlock> blocks_;

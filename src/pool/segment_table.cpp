@@ -7,6 +7,7 @@ namespace symblock::pool {
 void SegmentTable::set_geometry(uint64_t file_size, uint32_t slots_per_segment) {
   slots_per_segment_ = slots_per_segment;
   segments_.resize((file_size - kLogOffset) / kSlotSize / slots_per_segment, {.is_free = true});
+  parity_bitmaps_.resize(get_slot_count() / kSlotsPerBitmap + 1);
 }
 
 uint64_t SegmentTable::get_free_slot_count() const {
@@ -58,11 +59,40 @@ void SegmentTable::set_keeps_old_segments(bool keeps_old_segments) {
   }
 }
 
+void SegmentTable::flip_parity(uint32_t slot) {
+  std::unique_ptr<SlotBitmap>& bitmap = parity_bitmaps_[slot / kSlotsPerBitmap];
+  if (bitmap == nullptr) bitmap = std::make_unique<SlotBitmap>();
+  (*bitmap)[slot % kSlotsPerBitmap].flip();
+}
+
+std::vector<uint32_t> SegmentTable::list_odd_slots(uint32_t segment) const {
+  std::vector<uint32_t> slots;
+  for (uint32_t offset = 0; offset < slots_per_segment_; ++offset) {
+    const uint32_t slot = segment * slots_per_segment_ + offset;
+    const SlotBitmap* bitmap = parity_bitmaps_[slot / kSlotsPerBitmap].get();
+    if (bitmap != nullptr && (*bitmap)[slot % kSlotsPerBitmap]) slots.push_back(slot);
+  }
+  return slots;
+}
+
+std::optional<std::vector<uint32_t>> SegmentTable::list_live_slots(uint32_t segment) const {
+  std::vector<uint32_t> slots = list_odd_slots(segment);
+  if (slots.size() != segments_[segment].live_count) return std::nullopt;
+  return slots;
+}
+
+void SegmentTable::clear_live_count(uint32_t segment) {
+  for (const uint32_t slot : list_odd_slots(segment)) flip_parity(slot);
+  segments_[segment].live_count = 0;
+}
+
 void SegmentTable::add_live_slot(uint32_t slot) {
+  flip_parity(slot);
   ++segments_[slot / slots_per_segment_].live_count;
 }
 
 void SegmentTable::remove_live_slot(uint32_t slot) {
+  flip_parity(slot);
   const uint32_t segment = slot / slots_per_segment_;
   if (--segments_[segment].live_count == 0) free_if_unused(segment);
 }

@@ -1,7 +1,9 @@
 // Which segments of the log are free, and how many live blocks the others hold.
 #pragma once
 
+#include <bitset>
 #include <deque>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -38,7 +40,9 @@ class SegmentTable {
 
   void add_live_slot(uint32_t slot);
   void remove_live_slot(uint32_t slot);
-  void clear_live_count(uint32_t segment) { segments_[segment].live_count = 0; }
+  void clear_live_count(uint32_t segment);
+  // In ascending order. Returns nothing if a slot of the segment is counted more than once.
+  [[nodiscard]] std::optional<std::vector<uint32_t>> list_live_slots(uint32_t segment) const;
 
   // Returns the first slot of a free segment, which must exist.
   uint32_t allocate_segment();
@@ -84,6 +88,12 @@ class SegmentTable {
     Timestamp time;
   };
 
+  static constexpr uint32_t kSlotsPerBitmap = 1 << 18;
+  using SlotBitmap = std::bitset<kSlotsPerBitmap>;
+
+  void flip_parity(uint32_t slot);
+  // Returns the slots that are counted an odd number of times.
+  [[nodiscard]] std::vector<uint32_t> list_odd_slots(uint32_t segment) const;
   [[nodiscard]] bool is_collectable(const Segment& segment) const;
   [[nodiscard]] double rate_victim(const Segment& segment) const;
   void free_if_unused(uint32_t segment, bool is_collected = false);
@@ -91,6 +101,9 @@ class SegmentTable {
   Scheduler& scheduler_;
   uint32_t slots_per_segment_ = 0;
   std::vector<Segment> segments_;
+  // The lowest bit of each slot's count. An overwritten block is briefly counted twice, so the bits
+  // are flipped instead of set and reset. A bitmap is null until one of its slots is counted.
+  std::vector<std::unique_ptr<SlotBitmap>> parity_bitmaps_;
   bool is_counted_ = false;
   bool keeps_old_segments_ = false;
   uint32_t allocation_count_ = 0;

@@ -117,6 +117,11 @@ TEST(PoolSegments, RemovingAStaleSlotKeepsTheCountOfAReusedSegment) {
   segments.add_live_slot(2);
   segments.remove_live_slot(1);
   EXPECT_EQ(segments.get_live_count(0), 1);
+  EXPECT_EQ(segments.list_live_slots(0), std::vector<uint32_t>{2});
+  segments.add_live_slot(2);
+  EXPECT_EQ(segments.list_live_slots(0), std::nullopt);
+  segments.remove_live_slot(2);
+  EXPECT_EQ(segments.list_live_slots(0), std::vector<uint32_t>{2});
 }
 
 }  // namespace

@@ -202,6 +202,19 @@ TEST_F(PoolStorage, ShutdownMarkerSurvivesCheckpointsAndAPowerLoss) {
   EXPECT_EQ(cluster->get_map()->get_slice(key).loss_version, 0);
 }
 
+TEST_F(PoolStorage, CollectionReadsOnlyLiveSlots) {
+  for (WriteVersion version = 1; version < 60; ++version) {
+    write_blocks(256, 100, version);
+    write_blocks(512 + 4 * version, 4, version);
+  }
+  EXPECT_GT(get_metrics(1).pool_relocated_bytes, 0);
+  EXPECT_EQ(test_hooks.probe_counts["pool.read_whole_segment"], 0);
+  restart_all();
+  for (WriteVersion version = 1; version < 60; ++version) {
+    expect_versions(512 + 4 * version, BlockVersions(4, version));
+  }
+}
+
 TEST_F(PoolStorage, CorruptBlockSurvivesCollectionAsAnError) {
   write_blocks(77, 1, 1);
   write_blocks(78, 1, 2);

@@ -166,10 +166,21 @@ uint32_t LogWriter::append_overwritten_block(const StoredBlock& block, BlockData
   return slot;
 }
 
+LogWriter::Head& LogWriter::choose_page_head() {
+  if (page_head_.next_slot != kNoSlot) return page_head_;
+  if (get_free_slot_count() < page_segment_floor_ + segments_.get_slots_per_segment()) {
+    return main_head_;
+  }
+  record_probe("pool.open_page_segment");
+  open_segment(page_head_);
+  return page_head_;
+}
+
 uint32_t LogWriter::append_page(BlockData data) {
   reserve_metadata(0);
-  const uint32_t slot = main_head_.next_slot;
-  store_slot(allocate_slot(main_head_), {.version = kPageVersionFlag | data.checksum}, data);
+  Head& head = choose_page_head();
+  const uint32_t slot = head.next_slot;
+  store_slot(allocate_slot(head), {.version = kPageVersionFlag | data.checksum}, data);
   return slot;
 }
 
@@ -255,8 +266,11 @@ LogPosition LogWriter::seal_group() {
   end_transaction();
   close_stripe(main_head_);
   close_stripe(relocation_head_);
+  close_stripe(page_head_);
+  // The usable space has no allowance for this segment, and collection needs it closed.
+  if (get_free_slot_count() < page_segment_floor_) page_head_ = {};
   const LogPosition end{open_sequence_++, scheduler_.generate_random(), main_head_.next_slot};
-  for (const Head* head : {&main_head_, &relocation_head_}) {
+  for (const Head* head : {&main_head_, &relocation_head_, &page_head_}) {
     if (head->next_slot != kNoSlot) segments_.pin_slot(head->next_slot, open_sequence_);
   }
   const std::vector<MetadataSlot>& slots = open_group_.metadata_slots;
@@ -370,7 +384,7 @@ void LogWriter::abandon_groups(int error) {
     for (const uint32_t slot : group->allocated_segments) segments_.abandon_segment(slot);
   }
   main_head_ = {durable_position_.next_slot};
-  relocation_head_ = {};
+  relocation_head_ = page_head_ = {};
   open_sequence_ = durable_position_.sequence + 1;
   index_.discard_pending_states();
 }

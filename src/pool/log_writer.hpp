@@ -41,6 +41,8 @@ class LogWriter {
   void append_relocation(const StoredBlock& block, BlockData data, bool is_cold = false);
   // Copies a block that the index does not have, and returns its new slot.
   uint32_t append_overwritten_block(const StoredBlock& block, BlockData data);
+  // Pages get segments of their own only while `slot_count` slots stay free beside those.
+  void set_page_segment_floor(uint64_t slot_count) { page_segment_floor_ = slot_count; }
   // Returns the slot.
   uint32_t append_page(BlockData data);
   // `payload` describes the index as it is now. Requires can_copy_index.
@@ -133,6 +135,7 @@ class LogWriter {
   };
 
   void append_put(Head& head, const StoredBlock& block, BlockData data);
+  Head& choose_page_head();
   void pin_extent(const ExtentId& id);
   Task<> prefetch_extent(ExtentId id);
   // Returns the memory of the head's next slot, and advances it.
@@ -161,6 +164,9 @@ class LogWriter {
   // Blocks that have outlived a segment tend to stay, so they get segments of their own. These have
   // no metadata slots. It has no slot until a relocation needs one.
   Head relocation_head_;
+  // Likewise for index pages, which are replaced long before the blocks that they list.
+  Head page_head_;
+  uint64_t page_segment_floor_ = UINT32_MAX;
   Group open_group_;
   Group sealed_group_;
   bool is_writing_ = false;

@@ -357,6 +357,8 @@ void PoolStore::start_maintenance() {
   if (log_.get_error() != 0) return;
   raise_restart_reserve();
   const uint32_t segment_size = segments_.get_slots_per_segment();
+  log_.set_page_segment_floor(get_reserved_slot_count() + restart_slot_count_ +
+                              get_max_append_slot_count() / 2);
   const uint64_t free_count = log_.get_free_slot_count();
   // Collecting mostly dead segments early keeps a sparse file near the size of its live data.
   const bool is_mostly_garbage =

@@ -127,9 +127,23 @@ class CheckpointWriter {
     return std::nullopt;
   }
 
+  // Appends the listing of an extent with a summary, and adds that of another to `records`.
+  void list_pages(const ExtentDirectory& directory, const ExtentKey& key,
+                  const DirectoryEntry& entry, std::vector<PageRecord>& records) {
+    if (const VersionSummary* summary = directory.find_summary(key, entry)) {
+      const ByteVector payload = encode_versioned_pages(make_page_record(key, entry), *summary);
+      log_.append_snapshot(OperationType::kListVersionedPages, directory.base_index, payload);
+      step_size_ += sizeof(LogOperation) + payload.size();
+    } else {
+      records.push_back(make_page_record(key, entry));
+      step_size_ += sizeof(PageRecord);
+    }
+  }
+
   // Returns the key at which the step ends.
   std::optional<ExtentKey> append_extents(const ExtentDirectory& directory, ExtentKey first_key) {
     std::vector<PageRecord> records;
+    std::vector<std::pair<ExtentKey, ByteSpan>> deltas;
     auto position = directory.entries.lower_bound(first_key);
     for (; position != directory.entries.end() && !is_step_full(); ++position) {
       const auto& [key, entry] = *position;
@@ -153,13 +167,11 @@ class CheckpointWriter {
         }
         snapshots_.push_back(extent);
         page_count_ += page_count;
-      } else if (const VersionSummary* summary = directory.find_summary(key, entry)) {
-        const ByteVector payload = encode_versioned_pages(make_page_record(key, entry), *summary);
-        log_.append_snapshot(OperationType::kListVersionedPages, directory.base_index, payload);
-        step_size_ += sizeof(LogOperation) + payload.size();
       } else {
-        records.push_back(make_page_record(key, entry));
-        step_size_ += sizeof(PageRecord);
+        list_pages(directory, key, entry, records);
+        if (!entry.has_delta) continue;
+        deltas.emplace_back(key, directory.find_delta(key, entry));
+        step_size_ += sizeof(LogOperation) + deltas.back().second.size();
       }
     }
     for (std::span rest(records); !rest.empty();) {
@@ -167,6 +179,11 @@ class CheckpointWriter {
       rest = rest.subspan(part.size());
       log_.append_snapshot(OperationType::kListPages, directory.base_index, std::as_bytes(part));
       step_size_ += sizeof(LogOperation);
+    }
+    for (const auto& [key, delta] : deltas) {
+      record_probe("pool.list_page_delta");
+      log_.append_snapshot(OperationType::kListPageDelta, directory.base_index, delta,
+                           key.get_address(0));
     }
     return position == directory.entries.end() ? std::nullopt : std::optional(position->first);
   }

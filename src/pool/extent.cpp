@@ -1,6 +1,7 @@
 #include "pool/extent.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace symblock::pool {
 namespace {
@@ -69,6 +70,7 @@ std::optional<Extent> Extent::decode_entries(ByteSpan input, uint64_t slot_count
   }
   if (!input.empty()) return std::nullopt;
   extent.assign_entries(entries);
+  extent.clear_changed_blocks();
   return extent;
 }
 
@@ -100,6 +102,7 @@ WriteVersion Extent::find_highest_version() const {
 
 void Extent::set_block(uint32_t index, BlockEntry entry) {
   const size_t position = bitmap_.count_below(index);
+  changed_blocks_.set(index);
   digest_ += hash_entry(index, entry);
   if (bitmap_.test(index)) {
     digest_ -= hash_entry(index, blocks_[position]);
@@ -115,11 +118,13 @@ void Extent::set_block(uint32_t index, BlockEntry entry) {
 }
 
 void Extent::assign_entries(const ExpandedExtent& entries) {
-  *this = {};
+  const ExpandedExtent previous_entries = expand_entries();
+  changed_blocks_ = std::exchange(*this, {}).changed_blocks_;
   ExpandedExtent blocks;
   size_t block_count = 0;
   for (uint32_t index = 0; index < kBlocksPerExtent; ++index) {
     const BlockEntry entry = entries[index];
+    if (entry != previous_entries[index]) changed_blocks_.set(index);
     if (entry.version == 0) continue;
     digest_ += hash_entry(index, entry);
     if (entry.has_data()) {

@@ -63,9 +63,13 @@ class Extent {
   // `entry` has data, and the block has no tombstone.
   void set_block(uint32_t index, BlockEntry entry);
   void assign_entries(const ExpandedExtent& entries);
+  // Includes every block whose entry has changed since decode_entries or clear_changed_blocks.
+  [[nodiscard]] const BlockBitmap& get_changed_blocks() const { return changed_blocks_; }
+  void clear_changed_blocks() { changed_blocks_ = {}; }
 
  private:
   BlockBitmap bitmap_;
+  BlockBitmap changed_blocks_;
   std::vector<BlockEntry> blocks_;  // One per set bit.
   std::vector<BlockRun> tombstones_;
   uint64_t digest_ = 0;

@@ -12,6 +12,9 @@ constexpr int64_t kReservedPageSize = int64_t{3} * kPageCopyCount * kSlotSize;
 // The memory of a full extent, including the allocator's overhead.
 constexpr size_t kMaxResidentSize = sizeof(ExpandedExtent) + sizeof(CachedExtent) + 80;
 
+// The memory of a delta beside its entries: in the B-tree, and the allocator's overhead.
+constexpr uint64_t kDeltaOverhead = 64;
+
 DirectoryEntry& get_entry(const CachedExtent& extent) {
   return extent.directory->entries.find(extent.key)->second;
 }
@@ -61,7 +64,8 @@ void assign_history(CachedExtent& extent, HistoryEntries history) {
 ExtentCache::ExtentCache(SegmentTable& segments, const PoolOptions& options)
     : segments_(segments),
       capacity_(options.index_cache_bytes / kMaxResidentSize),
-      max_inline_entry_count_(options.max_inline_entry_count) {}
+      max_inline_entry_count_(options.max_inline_entry_count),
+ max_delta_memory_(options.page_delta_bytes) {}
 
 SnapshotCuts ExtentCache::get_cuts(const ExtentKey& key) const {
   const bool keeps_history = map_ != nullptr && !is_auxiliary_block(key.first_block) &&
@@ -438,13 +442,42 @@ void ExtentCache::set_pages(CachedExtent& extent, const PageLocation& page,
                             std::vector<HistoryPage> history_pages) {
   edit_extent(extent, [&](DirectoryEntry& entry) {
     replace_page(entry, std::exchange(entry.page, page), page);
+    set_delta(*extent.directory, extent.key, entry, {});
     if (!entry.has_summary && history_pages.empty()) return;
     // Both lists may have the same page, whose count must not reach 0 in between.
     for (const HistoryPage& next : history_pages) replace_page(entry, {}, next.location);
     history_pages.swap(edit_summary(extent, entry).pages);
     for (const HistoryPage& previous : history_pages) replace_page(entry, previous.location, {});
   });
-  extent.has_damaged_copy = false;
+  extent.has_damaged_copy = extent.has_delta_base = false;
+}
+
+// The length limit falls to 0 over the last eighth of the memory, so the longest deltas go first.
+bool ExtentCache::can_store_delta(const CachedExtent& extent) const {
+  if (!extent.has_delta_base || extent.has_damaged_copy || get_entry(extent).has_summary ||
+      !extent.get_history().empty()) {
+    return false;
+  }
+  const uint64_t memory = totals_.delta_size + totals_.delta_count * kDeltaOverhead;
+  if (memory >= max_delta_memory_) return false;
+  const uint64_t max_count = std::min<uint64_t>(
+      kMaxDeltaEntryCount,
+      8 * kMaxDeltaEntryCount * (max_delta_memory_ - memory) / max_delta_memory_);
+  return extent.contents.get_changed_blocks().count_below(kBlocksPerExtent) <= max_count;
+}
+
+void ExtentCache::set_delta(ExtentDirectory& directory, const ExtentKey& key, DirectoryEntry& entry,
+                            ByteSpan delta) {
+  if (!entry.has_delta && delta.empty()) return;
+  const auto position = directory.deltas.try_emplace(key).first;
+  totals_.delta_count += (delta.empty() ? 0 : 1) - (entry.has_delta ? 1 : 0);
+  totals_.delta_size += std::ssize(delta) - std::ssize(position->second);
+  entry.has_delta = !delta.empty();
+  if (entry.has_delta) {
+    position->second = PageDelta(delta.begin(), delta.end());
+  } else {
+    directory.deltas.erase(position);
+  }
 }
 
 void ExtentCache::count_slots(CachedExtent& extent) {
@@ -466,6 +499,7 @@ void ExtentCache::restore_page(ExtentDirectory& directory, DirectoryEntry& entry
   update_totals(directory, key, entry, -1);
   entry.digest = record.digest;
   entry.page = record.page;
+  set_delta(directory, key, entry, {});
   entry.block_count = record.block_count;
   set_has_tombstones(directory, key, entry, record.has_tombstones != 0);
   if (entry.has_tombstones) directory.min_tombstone_version = 1;
@@ -488,6 +522,7 @@ void ExtentCache::restore_inline(CachedExtent& extent, Extent contents, HistoryE
     assign_history(extent, history);
     extent.is_resident = false;
     entry.page = {};
+    set_delta(*extent.directory, extent.key, entry, {});
     erase_summary(*extent.directory, extent.key, entry);
   });
   erase_deferred_operations(extent, sequence);

@@ -18,6 +18,8 @@ struct ExtentTotals {
   int64_t history_block_count = 0;  // With discarded directories.
   int64_t pageable_count = 0;       // With their history pages.
   int64_t inline_size = 0;  // The bytes of the other extents and of the summaries in a checkpoint.
+  int64_t delta_count = 0;
+  int64_t delta_size = 0;  // Of their entries.
   int64_t excess_entry_count = 0;  // Their entries beyond half of the most that stay inline.
   int64_t tombstone_size = 0;      // An upper bound of the usable bytes that tombstones take.
 };
@@ -90,6 +92,12 @@ class ExtentCache {
   void set_pages(CachedExtent& extent, const PageLocation& page,
                  std::vector<HistoryPage> history_pages = {});
   void count_slots(CachedExtent& extent);
+  // Whether its next snapshot may be a delta instead of a page.
+  [[nodiscard]] bool can_store_delta(const CachedExtent& extent) const;
+
+  // Replaces the stored delta of `entry`, which is that of `key`. A new page removes it.
+  void set_delta(ExtentDirectory& directory, const ExtentKey& key, DirectoryEntry& entry,
+                 ByteSpan delta);
 
   // During a replay all operations are deferred, since a later snapshot may be their base.
   // These restore a snapshot that includes the groups up to `sequence`.
@@ -135,6 +143,7 @@ class ExtentCache {
   const ClusterMap* map_ = nullptr;
   size_t capacity_;
   size_t max_inline_entry_count_;
+  uint64_t max_delta_memory_;
   bool is_replaying_ = true;
   bool has_leaked_slots_ = false;
   uint64_t last_replayed_sequence_ = 0;

@@ -7,6 +7,7 @@
 #include <list>
 #include <tuple>
 
+#include "pool/page_delta.hpp"
 #include "pool/page_record.hpp"
 
 namespace symblock::pool {
@@ -62,6 +63,7 @@ struct CachedExtent {
   Queue::iterator queue_position;
   uint32_t change_count = 0;
   uint32_t stored_change_count = 0;
+  uint32_t page_change_count = 0;  // At the last snapshot that is not a delta.
   uint32_t pin_count = 0;
   bool is_resident = false;
   bool is_loading = false;
@@ -71,6 +73,9 @@ struct CachedExtent {
   // What the replay has found depends on the snapshots. If it has no page, `contents` and `history`
   // are the base of the deferred operations.
   bool needs_map : 1 = false;
+  // Its stored page has no history, is not being replaced, and differs from `contents` only in
+  // their changed blocks.
+  bool has_delta_base : 1 = false;
 
   [[nodiscard]] HistoryEntries get_history() const {
     return history == nullptr ? HistoryEntries() : history->get_entries();
@@ -98,6 +103,7 @@ struct DirectoryEntry {
   bool has_tombstones = false;
   bool is_counted : 1 = false;  // The segment table includes the slots of its blocks and its pages.
   bool has_summary : 1 = false;
+  bool has_delta : 1 = false;
   bool keeps_tombstones : 1 =
       false;  // It has some, and ExtentCache::keeps_tombstones held at its last edit.
 };
@@ -112,10 +118,16 @@ struct ExtentDirectory {
     return entry.has_summary ? &summaries.at(key) : nullptr;
   }
 
+  // Likewise. Returns no bytes if it has no delta.
+  [[nodiscard]] ByteSpan find_delta(const ExtentKey& key, const DirectoryEntry& entry) const {
+    return entry.has_delta ? ByteSpan(deltas.at(key)) : ByteSpan();
+  }
+
   uint32_t base_index = 0;
   bool is_discarded = false;  // By a reset of the replica. It remains until its slots are released.
   Entries entries;
   absl::btree_map<ExtentKey, VersionSummary> summaries;
+  absl::btree_map<ExtentKey, PageDelta> deltas;  // The stored ones. None is empty.
   int64_t block_count = 0;       // With those of the histories.
   int64_t data_block_count = 0;  // Without auxiliary blocks.
   uint64_t digest = 0;           // Of the newest entries.

@@ -73,6 +73,7 @@ Task<bool> PageLoader::load_own_page(ExtentId id) {
   if (!extent.has_newest_entries && !extent.has_deferred_work() &&
       !directory.summaries.at(id.key).pages.empty() && is_rule_enabled("pool.skip_history_pages")) {
     record_probe("pool.read_page");
+    // A page with a history has no delta.
     const StoredPage page{directory.entries.at(id.key).page};
     std::optional<PageContents> contents = co_await read_copy(id, page, 0, PagePriority::kRequest);
     if (contents && !extent.is_resident && !extent.has_deferred_work()) {
@@ -128,6 +129,12 @@ Task<> PageLoader::read_and_install_pages(CachedExtent& extent, PagePriority pri
   if (!is_complete || extent.is_resident || !is_valid_history(history, newest_entries)) {
     co_return;
   }
+  const DirectoryEntry& entry = extent.directory->entries.at(extent.key);
+  if (entry.has_delta) {
+    apply_page_delta(extent.directory->find_delta(extent.key, entry), newest_entries);
+    if (newest_entries.get_digest() != entry.digest) co_return;
+  }
+  extent.has_delta_base = history.empty();
   index_.get_cache().install_contents(extent, std::move(newest_entries), history);
   for (const StoredPage& page : damaged_pages) schedule_repair(extent, page);
 }

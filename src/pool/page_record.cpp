@@ -51,7 +51,7 @@ std::optional<PageListing> consume_page_listing(OperationType type, ByteSpan& pa
       is_auxiliary_block(record->address.block_index)) {
     return std::nullopt;
   }
-  if (type == OperationType::kStorePages || type == OperationType::kListPages) {
+  if (type != OperationType::kStoreVersionedPages && type != OperationType::kListVersionedPages) {
     return PageListing{*record};
   }
   std::optional<VersionSummary> summary = consume_summary(payload, slot_count);

@@ -112,10 +112,26 @@ void append_inline_extent(LogWriter& log, CachedExtent& extent) {
   PageBatch::invalidate_history_pages(extent);
 }
 
+// Call it for each snapshot that replaces the stored page.
+void drop_delta_base(CachedExtent& extent) {
+  extent.has_delta_base = false;
+  extent.page_change_count = extent.change_count;
+  extent.contents.clear_changed_blocks();
+}
+
+void append_delta(LogWriter& log, const CachedExtent& extent) {
+  record_probe("pool.write_page_delta");
+  ByteVector payload;
+  append_value(payload, make_page_record(extent.key, extent.directory->entries.at(extent.key)));
+  append_bytes(payload, encode_page_delta(extent.contents));
+  log.append_snapshot(OperationType::kStorePageDelta, extent.directory->base_index, payload);
+}
+
 struct WrittenExtent {
   CachedExtent* extent = nullptr;
   uint32_t change_count = 0;
   History* history = nullptr;  // A pinned extent keeps it.
+  bool is_delta_base = false;  // The snapshot is a page without a history.
 };
 
 }  // namespace
@@ -143,17 +159,26 @@ void append_snapshots(ExtentCache& cache, LogWriter& log, std::span<CachedExtent
                                ++extent->change_count, extent->history.get()});
     if (extent->directory->is_discarded) {
       cache.clear_extent(*extent);
-    } else if (cache.is_pageable(*extent)) {
-      batch.add_extent(*extent);
-    } else {
+    } else if (!cache.is_pageable(*extent)) {
       append_inline_extent(log, *extent);
+      drop_delta_base(*extent);
+    } else if (cache.can_store_delta(*extent)) {
+      append_delta(log, *extent);
+    } else {
+      batch.add_extent(*extent);
+      drop_delta_base(*extent);
+      written_extents.back().is_delta_base = extent->get_history().empty();
     }
     if (extent->history != nullptr) extent->history->begin_write();
   }
   batch.append_pages(log);
   log.commit([&cache, written_extents = std::move(written_extents)](int error) {
-    for (const auto& [extent, change_count, history] : written_extents) {
+    for (const auto& [extent, change_count, history, is_delta_base] : written_extents) {
       if (error == 0) extent->stored_change_count = change_count;
+      // The page of a deleted volume's extent is dropped instead of stored.
+      if (error == 0 && is_delta_base && extent->page_change_count == change_count) {
+        extent->has_delta_base = extent->directory->entries.at(extent->key).page.is_valid();
+      }
       if (history != nullptr) history->end_write(error == 0);
       cache.unpin_extent(*extent);
     }

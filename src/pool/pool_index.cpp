@@ -127,7 +127,12 @@ bool PoolIndex::apply_operation(uint64_t sequence, const LogOperation& operation
     case OperationType::kStorePages:
     case OperationType::kStoreVersionedPages:
       return apply_pages(operation, payload);
+    case OperationType::kStorePageDelta:
+      return store_delta(operation, payload);
     // Outside a replay the index is the source of the lists.
+    case OperationType::kListPageDelta:
+      return !cache_.is_replaying() ||
+             restore_delta(operation.base_index, get_extent_key(operation.address), payload);
     case OperationType::kListPages:
     case OperationType::kListVersionedPages:
       return !cache_.is_replaying() || apply_pages(operation, payload);
@@ -220,6 +225,36 @@ bool PoolIndex::apply_pages(const LogOperation& operation, ByteSpan payload) {
                   [&](CachedExtent& extent) { cache_.clear_extent(extent); });
     }
   }
+  return true;
+}
+
+bool PoolIndex::store_delta(const LogOperation& operation, ByteSpan payload) {
+  auto listing = consume_page_listing(operation.type, payload, get_slot_count());
+  if (!listing) return false;
+  const PageRecord record = listing->record;
+  const ExtentKey key = get_extent_key(record.address);
+  ExtentDirectory& directory = *get_replica(operation.base_index).directory;
+  if (cache_.is_replaying()) {
+    cache_.restore_page(directory, directory.entries[key], std::move(*listing), operation.version);
+    return restore_delta(operation.base_index, key, payload);
+  }
+  edit_extent(operation.base_index, record.address, [&](CachedExtent& extent) {
+    if (is_volume_deleted(record.address)) return cache_.clear_extent(extent);
+    DirectoryEntry& entry = directory.entries.at(key);
+    SYMBLOCK_CHECK(entry.page == record.page);
+    cache_.set_delta(directory, key, entry, payload);
+  });
+  return true;
+}
+
+bool PoolIndex::restore_delta(uint32_t base_index, const ExtentKey& key, ByteSpan delta) {
+  ExtentDirectory& directory = *get_replica(base_index).directory;
+  const auto entry = directory.entries.find(key);
+  if (entry == directory.entries.end() || !entry->second.page.is_valid() ||
+      !is_valid_page_delta(delta, get_slot_count())) {
+    return false;
+  }
+  cache_.set_delta(directory, key, entry->second, delta);
   return true;
 }
 
@@ -354,6 +389,7 @@ uint64_t PoolIndex::compute_swept_digest(const Replica& replica) const {
 uint64_t PoolIndex::get_checkpoint_size() const {
   const ExtentTotals& totals = cache_.get_totals();
   return totals.inline_size + totals.pageable_count * sizeof(PageRecord) +
+ totals.delta_count * sizeof(LogOperation) + totals.delta_size +
          segments_.get_segment_count() / CHAR_BIT +
          replicas_.size() * (2 * sizeof(LogOperation) + sizeof(StoredReplicaState)) +
          marker_count_ * (sizeof(LogOperation) + sizeof(ShutdownMarker)) +

@@ -118,6 +118,8 @@ class PoolIndex : private CompletionTable::Storage {
 
   bool apply_block_operation(uint64_t sequence, const LogOperation& operation);
   bool apply_pages(const LogOperation& operation, ByteSpan payload);
+  bool store_delta(const LogOperation& operation, ByteSpan payload);
+  bool restore_delta(uint32_t base_index, const ExtentKey& key, ByteSpan delta);
   bool apply_inline_extent(const LogOperation& operation, ByteSpan payload);
   bool restore_extent(const LogOperation& operation, ByteSpan payload);
   bool apply_state(const LogOperation& operation, ByteSpan payload);

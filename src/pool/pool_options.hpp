@@ -13,6 +13,9 @@ struct StepLimit {
   Duration pause = std::chrono::microseconds(1);
 };
 
+// PoolOptions::page_delta_bytes per byte of the index cache.
+inline constexpr uint64_t kPageDeltaCacheRatio = 2;
+
 struct PoolOptions {
   // Bounds the wait for another replica. Retry intervals are fractions of it.
   Duration failure_timeout = std::chrono::milliseconds(500);
@@ -30,6 +33,8 @@ struct PoolOptions {
   uint32_t max_compared_extent_count = 32;
   uint32_t reply_page_size = kExtentSize;  // Lower only in tests.
   uint64_t index_cache_bytes = kDefaultIndexCacheSize;
+  // Bounds the memory for the changes of index pages that are stored as deltas.
+  uint64_t page_delta_bytes = kPageDeltaCacheRatio * kDefaultIndexCacheSize;
   // An extent with at most this many blocks and runs of tombstones gets no page.
   uint32_t max_inline_entry_count = 32;
   StepLimit step_limit;

@@ -198,6 +198,7 @@ void SegmentCollection::relocate_pages(LogWriter& log) {
     const ExtentId id = page_ids_.extract(page_ids_.begin()).value();
     if (index_.is_volume_deleted(id.key.get_address(0)) || !contains_page(id)) continue;
     CachedExtent& extent = *extents.emplace_back(index_.find_entry(id)->cached.get());
+    extent.has_delta_base = false;
     for (const IndexRange range : list_history_pages(id)) {
       if (extent.history != nullptr) extent.history->invalidate_page(range);
     }

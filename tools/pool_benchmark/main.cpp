@@ -196,7 +196,11 @@ int main(int argc, char** argv) {
   uint32_t snapshot_count = 1;
   app.add_option("--snapshots", snapshot_count, "For --mode snapshots")
       ->check(CLI::Range(size_t{0}, symblock::kMaxVolumeSnapshotCount));
+  uint64_t delta_ratio = symblock::kPageDeltaCacheRatio;
+  app.add_option("--delta-ratio", delta_ratio, "Memory for page deltas per byte of the index cache")
+      ->check(CLI::Range(0, 64));
   CLI11_PARSE(app, argc, argv);
+  options.page_delta_bytes = delta_ratio * options.index_cache_bytes;
   if (fill_ratio > 0.75 && mode != "synthetic") {
     return app.exit(CLI::ValidationError("--fill-ratio", "at most 0.75 without --mode synthetic"));
   }

@@ -3,6 +3,7 @@
 
 #include "pool/log_format.hpp"
 #include "pool_fixture.hpp"
+#include "stored_slots.hpp"
 
 namespace symblock {
 namespace {
@@ -244,7 +245,13 @@ TEST_F(DamageIsolation, FullShardKeepsEveryOverwrittenBlock) {
               PoolStatus::kOk);
   }
   overwrite_log();
-  ASSERT_GT(corrupt_data(1, kBlock), 0);
+  size_t corrupted_count = 0;
+  for (const StoredSlot& slot : list_stored_slots(cluster->get_node(1).disk)) {
+    if (slot.is_page() || slot.header.address.block_index != kBlock) continue;
+    corrupt_slot(cluster->get_node(1).disk, slot.slot);
+    ++corrupted_count;
+  }
+  ASSERT_GT(corrupted_count, 0);
   cluster->cut_power(2);
   home->take_over();
   cluster->start_node(2);
@@ -384,11 +391,18 @@ TEST_F(DamageIsolation, ManyLostPagesAreRebuiltAfterTheLogHasFilled) {
     corrupt_index_pages(1);
     for (uint64_t index = 1; index <= kExtentCount; ++index) {
       home->read_from(1, index * kBlocksPerExtent, 1);  // Finds the damage.
+      // A checkpoint cannot pass an extent with a write that its page lacks.
+      home->write_to(1, {{TestHome::make_put(index * kBlocksPerExtent + 50, 1, 2)}});
     }
     for (WriteVersion version = 2; version < 200; ++version) {
       if (home->write_to(1, {{TestHome::make_put(kBlocksPerExtent, 100, version)}}).status !=
           PoolStatus::kOk)
         break;
+    }
+    // Trims take the last slots, which a write of 100 blocks leaves free.
+    for (WriteVersion version = 200; version < 400; ++version) {
+      const TestWrite trim{{TestHome::make_trim(kBlocksPerExtent, 1, version)}};
+      if (home->write_to(1, trim).status != PoolStatus::kOk) break;
     }
     run_for(10s);
     EXPECT_EQ(cluster->is_healthy(), disabled_rule.empty());

@@ -3,6 +3,7 @@
 #include "formats/simulated_store.hpp"
 #include "pool/log_format.hpp"
 #include "pool_fixture.hpp"
+#include "stored_slots.hpp"
 
 namespace symblock {
 namespace {
@@ -44,6 +45,15 @@ class IndexPaging : public PoolFixture {
       write_blocks(256, 100, version);
       write_blocks(512 + 4 * version, 4, version);
     }
+  }
+
+  // A scrub ends with one.
+  void write_checkpoint() {
+    const uint64_t scrub_count = get_metrics(1).pool_scrub_count;
+    cluster->get_node(1).shard->start_scrub();
+    ASSERT_TRUE(cluster->get_world().run_until(
+        [&] { return get_metrics(1).pool_scrub_count != scrub_count; }));
+    run_for(100ms);
   }
 
   BlockVersions expected = BlockVersions(kBlockCount, 1);
@@ -154,6 +164,65 @@ TEST_F(IndexPaging, PowerLossAtEachStepOfACheckpointKeepsEveryPage) {
     restart_all();
     expect_versions(0, expected);
   }
+}
+
+TEST_F(IndexPaging, PagesHaveSegmentsOfTheirOwn) {
+  std::map<uint32_t, std::set<bool>> kinds_by_segment;
+  for (const StoredSlot& slot : list_stored_slots(get_disk())) {
+    kinds_by_segment[slot.slot / pool::kSlotsPerStripe].insert(slot.is_page());
+  }
+  EXPECT_EQ(kinds_by_segment.size(), 2);
+  for (const auto& [segment, kinds] : kinds_by_segment) EXPECT_EQ(kinds.size(), 1) << segment;
+}
+
+TEST_F(IndexPaging, OverwritesAndTrimsAreDeltasUntilTheyExceedTheLimit) {
+  const size_t page_count = list_page_offsets().size();
+  for (uint32_t block = 0; block <= pool::kMaxDeltaEntryCount; ++block) {
+    EXPECT_EQ(list_page_offsets().size(), page_count) << block;
+    if (block % 4 == 0) {
+      ASSERT_EQ(home->write_record(TestHome::make_trim(block, 1, 2)), PoolStatus::kOk);
+      expected[block] = 0;
+    } else {
+      write_blocks(block, 1, expected[block] = 2);
+    }
+    run_for(20ms);
+    // Every other restart finds the delta in a checkpoint.
+    if (block % 2 == 0) write_checkpoint();
+    restart_all();
+    expect_versions(0, expected);
+  }
+  EXPECT_GT(list_page_offsets().size(), page_count);
+  EXPECT_GT(test_hooks.probe_counts["pool.list_page_delta"], 0);
+}
+
+TEST_F(IndexPaging, CollectionKeepsTheBlocksThatOnlyADeltaNames) {
+  write_blocks(3, 1, expected[3] = 2);
+  write_checkpoint();
+  restart_all();
+  overwrite_log();
+  restart_all([&] { cluster->get_node(2).disk.erase(); });
+  expect_versions(0, expected);
+  EXPECT_EQ(test_hooks.probe_counts["pool.leaked_slot"], 0);
+}
+
+TEST_F(IndexPaging, DeltasStayWithinTheirMemoryLimit) {
+  constexpr uint64_t kExtentCount = 20;
+  PoolClusterOptions options;
+  options.pool.page_delta_bytes = 400;
+  start_cluster(options);
+  for (uint64_t index = 0; index < kExtentCount; ++index) {
+    write_blocks(index * kBlocksPerExtent, kBlockCount, 1);
+  }
+  run_for(100ms);
+  test_hooks = {};
+  expected[0] = 2;
+  for (uint64_t index = 0; index < kExtentCount; ++index) {
+    write_blocks(index * kBlocksPerExtent, 1, 2);
+    run_for(20ms);
+    expect_versions(index * kBlocksPerExtent, expected);
+  }
+  // Each takes 77 bytes, on each of the two nodes.
+  EXPECT_EQ(test_hooks.probe_counts["pool.write_page_delta"], 2 * 5);
 }
 
 TEST(PoolRestartReserve, IsAvailableOnlyUntilTheLiveSlotsAreCounted) {

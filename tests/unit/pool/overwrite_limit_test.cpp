@@ -352,6 +352,9 @@ TEST_F(OverwriteLimit, ShardsThatAreFullOfKeptVersionsLoadWithoutANodeThatIsDown
       set_link_broken(1, node, true);
       TestWrite write{{TestHome::make_put(block, 1, overwrite_until_blocked(node, block))}};
       while (home->write_to(node, write).status == PoolStatus::kOk) ++write.records[0].version;
+      // Trims take the last slots, into which a replica's state would fit.
+      write = {{TestHome::make_trim(block, 1, write.records[0].version + 1)}};
+      while (home->write_to(node, write).status == PoolStatus::kOk) ++write.records[0].version;
     }
     test_hooks.disabled_rule = disabled_rule;
     for (const NodeId node : {1, 2, 3}) cluster->cut_power(node);

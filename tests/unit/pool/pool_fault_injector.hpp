@@ -17,6 +17,7 @@ inline PoolClusterOptions draw_fault_options(uint64_t seed) {
   simulation::Random random(seed);
   PoolClusterOptions options{.seed = seed, .node_count = random.draw_between<size_t>(2, 4)};
   options.pool.index_cache_bytes = seed % 3 * 8192;
+  if (seed % 7 < 2) options.pool.page_delta_bytes = seed % 7 * 512;
   options.pool.max_inline_entry_count = seed % 4 * 4;
   if (seed % 5 < 2) options.pool.step_limit = {.budget = {}, .pause = 10us};
   options.pool.checkpoint_interval_bytes = random.draw_logarithmic(16 << 10, 1 << 20);

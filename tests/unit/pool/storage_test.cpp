@@ -321,13 +321,13 @@ TEST_F(PoolStorage, WritesThatFillTheFileDuringACheckpointStartAnother) {
     // Each step of a checkpoint shares its group with all the writes that have queued up.
     cluster->get_node(1).disk.get_options() = {.min_delay = 20ms, .max_delay = 20ms};
     uint64_t tag = 0;
-    for (WriteVersion version = 2; version <= 46; ++version) {
+    for (WriteVersion version = 2; version <= 47; ++version) {
       tag = home->send_write(1, 0, {{TestHome::make_put(0, 256, version)}});
     }
     const bool has_timed_out = home->wait_for_reply(tag).is_closed;
     EXPECT_EQ(has_timed_out, !disabled_rule.empty());
   }
-  EXPECT_EQ(home->read_from(1, 0, 256).versions, BlockVersions(256, 46));
+  EXPECT_EQ(home->read_from(1, 0, 256).versions, BlockVersions(256, 47));
 }
 
 TEST_F(PoolStorage, RefusesAnotherFormatVersionClusterOrShard) {

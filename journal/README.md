@@ -189,6 +189,7 @@
 - [Read misses: one replica or both](hedged-misses.md)
 - [A reply above 33 MiB aborted a pool node at every start](large-pool-replies.md)
 - [Paging the pool's index](paged-index.md)
+- [Random writes with an index far larger than its cache](random-pool-writes.md)
 - [The pool's design](pool-log.md)
 - [Pool placement and several disks](pool-placement.md)
 - [A new disk stayed empty](reassigned-replacements.md)

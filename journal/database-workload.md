@@ -44,7 +44,7 @@ hosts and shards each waited 0.6 s/s for a CPU. Its median is 320 to 450 µs, si
 
 They are collection, as guessed, and 0.3.0 does the same. In the steady state the pool nodes read 190 and 201 MB/s, wrote 205 and 233, and relocated only 6.2 and 7.5.
 A file that is more than twice its live data collects segments early, and reads each whole to find its 3 to 4% of live blocks.
-Reading only those needs a bit per slot, or 32 MiB per TiB, and collection also looks for overwritten blocks among the dead ones. It was not built, and what the reads cost commits was not measured.
+Reading only those needs a bit per slot, or 32 MiB per TiB, and collection also looks for overwritten blocks among the dead ones. It was [built later](random-pool-writes.md).
 
 ## Wrong guesses
 

@@ -458,12 +458,14 @@ bool ExtentCache::can_store_delta(const CachedExtent& extent) const {
       !extent.get_history().empty()) {
     return false;
   }
-  const uint64_t memory = totals_.delta_size + totals_.delta_count * kDeltaOverhead;
+  const uint64_t entry_count = extent.contents.get_changed_blocks().count_below(kBlocksPerExtent);
+  const uint64_t memory = totals_.delta_size + entry_count * kEncodedHistoryEntrySize +
+                          (totals_.delta_count + 1) * kDeltaOverhead;
   if (memory >= max_delta_memory_) return false;
   const uint64_t max_count = std::min<uint64_t>(
       kMaxDeltaEntryCount,
       8 * kMaxDeltaEntryCount * (max_delta_memory_ - memory) / max_delta_memory_);
-  return extent.contents.get_changed_blocks().count_below(kBlocksPerExtent) <= max_count;
+  return entry_count <= max_count;
 }
 
 void ExtentCache::set_delta(ExtentDirectory& directory, const ExtentKey& key, DirectoryEntry& entry,

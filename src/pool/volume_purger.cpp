@@ -109,6 +109,7 @@ bool VolumePurger::request_space() {
   if (!has_held_space_) measure_volumes();
   if (!can_free_space()) return false;
   const Timestamp now = context_.scheduler.get_time();
+  recent_purge_end_ = now + context_.options.failure_timeout;
   if (context_.store.get_sweeper().has_purged_volumes() ||
       (!proposed_ids_.empty() && now < proposal_timeout_)) {
     return true;
@@ -137,6 +138,10 @@ bool VolumePurger::request_space() {
       std::move(ids), map.version, fmt::format("pool node {:?} lacks space", node_name),
       context_.scheduler.get_wall_time()));
   return true;
+}
+
+bool VolumePurger::has_purged_recently() const {
+  return context_.scheduler.get_time() < recent_purge_end_;
 }
 
 void VolumePurger::record_wait() {

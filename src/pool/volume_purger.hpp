@@ -20,6 +20,8 @@ class VolumePurger {
   [[nodiscard]] bool can_free_space() const;
   // For a write that does not fit. Returns can_free_space.
   bool request_space();
+  // Whether a home's request may be based on a space report from before the end of a purge.
+  [[nodiscard]] bool has_purged_recently() const;
   // For a write or a copy that waits for space, which the end of a fault may free instead. Purges
   // only if such waits persist.
   void record_wait();
@@ -42,6 +44,7 @@ class VolumePurger {
   Timestamp next_measurement_time_{};
   std::vector<VolumeId> proposed_ids_;  // Until one of them has changed, or the timeout.
   Timestamp proposal_timeout_{};
+  Timestamp recent_purge_end_{};
   Timestamp first_wait_time_{};
   Timestamp last_wait_time_{};
 };

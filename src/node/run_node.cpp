@@ -228,7 +228,7 @@ Result<void> run_pool_shards(const ClusterConfig& config, const PoolConfig& pool
           runtime.get_identity(index), std::move(file),
           PoolOptions{.failure_timeout = config.failure_timeout,
                       .index_cache_bytes = pool.index_cache_size,
-.page_delta_bytes = kPageDeltaCacheRatio * pool.index_cache_size,
+                      .page_delta_bytes = kPageDeltaCacheRatio * pool.index_cache_size,
                       .is_file_preallocated = is_preallocated});
       shards[index]->open([&disk_ids, index](Result<uint64_t> disk_id) {
         disk_ids[index].set_value(std::move(disk_id));

@@ -65,7 +65,7 @@ ExtentCache::ExtentCache(SegmentTable& segments, const PoolOptions& options)
     : segments_(segments),
       capacity_(options.index_cache_bytes / kMaxResidentSize),
       max_inline_entry_count_(options.max_inline_entry_count),
- max_delta_memory_(options.page_delta_bytes) {}
+      max_delta_memory_(options.page_delta_bytes) {}
 
 SnapshotCuts ExtentCache::get_cuts(const ExtentKey& key) const {
   const bool keeps_history = map_ != nullptr && !is_auxiliary_block(key.first_block) &&
@@ -462,9 +462,9 @@ bool ExtentCache::can_store_delta(const CachedExtent& extent) const {
   const uint64_t memory = totals_.delta_size + entry_count * kEncodedHistoryEntrySize +
                           (totals_.delta_count + 1) * kDeltaOverhead;
   if (memory >= max_delta_memory_) return false;
-  const uint64_t max_count = std::min<uint64_t>(
-      kMaxDeltaEntryCount,
-      8 * kMaxDeltaEntryCount * (max_delta_memory_ - memory) / max_delta_memory_);
+  const uint64_t max_count =
+      std::min<uint64_t>(kMaxDeltaEntryCount, 8 * kMaxDeltaEntryCount *
+                                                  (max_delta_memory_ - memory) / max_delta_memory_);
   return entry_count <= max_count;
 }
 

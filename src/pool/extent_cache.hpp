@@ -19,7 +19,7 @@ struct ExtentTotals {
   int64_t pageable_count = 0;       // With their history pages.
   int64_t inline_size = 0;  // The bytes of the other extents and of the summaries in a checkpoint.
   int64_t delta_count = 0;
-  int64_t delta_size = 0;  // Of their entries.
+  int64_t delta_size = 0;          // Of their entries.
   int64_t excess_entry_count = 0;  // Their entries beyond half of the most that stay inline.
   int64_t tombstone_size = 0;      // An upper bound of the usable bytes that tombstones take.
 };

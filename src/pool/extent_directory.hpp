@@ -128,9 +128,9 @@ struct ExtentDirectory {
   Entries entries;
   absl::btree_map<ExtentKey, VersionSummary> summaries;
   absl::btree_map<ExtentKey, PageDelta> deltas;  // The stored ones. None is empty.
-  int64_t block_count = 0;       // With those of the histories.
-  int64_t data_block_count = 0;  // Without auxiliary blocks.
-  uint64_t digest = 0;           // Of the newest entries.
+  int64_t block_count = 0;                       // With those of the histories.
+  int64_t data_block_count = 0;                  // Without auxiliary blocks.
+  uint64_t digest = 0;                           // Of the newest entries.
   uint64_t history_digest = 0;
   absl::btree_set<ExtentKey> deferred_keys;         // Those with deferred work, after the replay.
   absl::btree_set<ExtentKey> tombstone_keys;        // The extents with tombstones to collect.

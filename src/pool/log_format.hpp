@@ -134,7 +134,8 @@ enum class OperationType : uint32_t {
   kStoreVersionedExtent = 18,  // The payload ends with `slot` entries of the history.
   kStoreVersionedPages = 19,   // The PageRecord precedes a HistoryRecord and the history's pages.
   kListVersionedPages = 20,
-  // A snapshot like 12. The payload is a PageRecord for a page of an earlier group, and a PageDelta.
+  // A snapshot like 12. The payload is a PageRecord for a page of an earlier group, and a
+  // PageDelta.
   kStorePageDelta = 21,
   // The payload is the PageDelta of the extent at `address`, which this group has listed.
   kListPageDelta = 22,
@@ -154,7 +155,7 @@ constexpr bool stores_pages(OperationType type) {
 
 constexpr bool lists_pages(OperationType type) {
   return type == OperationType::kListPages || type == OperationType::kListVersionedPages ||
- type == OperationType::kListPageDelta;
+         type == OperationType::kListPageDelta;
 }
 
 struct LogOperation {

@@ -14,8 +14,8 @@ constexpr uint64_t estimate_page_slot_count(uint64_t page_count) {
 // pages.
 uint64_t count_written_pages(std::span<CachedExtent* const> extents);
 
-// Appends the changed pages, a delta or an inline operation for each of the resident `extents`. They are
-// clean once the group commits, unless they have changed. Requires can_copy_index.
+// Appends the changed pages, a delta or an inline operation for each of the resident `extents`.
+// They are clean once the group commits, unless they have changed. Requires can_copy_index.
 void append_snapshots(ExtentCache& cache, LogWriter& log, std::span<CachedExtent* const> extents);
 
 PageRecord make_page_record(const ExtentKey& key, const DirectoryEntry& entry);

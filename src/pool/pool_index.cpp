@@ -389,7 +389,7 @@ uint64_t PoolIndex::compute_swept_digest(const Replica& replica) const {
 uint64_t PoolIndex::get_checkpoint_size() const {
   const ExtentTotals& totals = cache_.get_totals();
   return totals.inline_size + totals.pageable_count * sizeof(PageRecord) +
- totals.delta_count * sizeof(LogOperation) + totals.delta_size +
+         totals.delta_count * sizeof(LogOperation) + totals.delta_size +
          segments_.get_segment_count() / CHAR_BIT +
          replicas_.size() * (2 * sizeof(LogOperation) + sizeof(StoredReplicaState)) +
          marker_count_ * (sizeof(LogOperation) + sizeof(ShutdownMarker)) +

@@ -28,8 +28,9 @@ Task<int> SegmentCollection::read_slots(File& file, std::span<const uint32_t> sl
   for (size_t first = 0, end = 1; first < slots.size(); first = end++) {
     while (end < slots.size() && slots[end] - slots[end - 1] <= kMaxReadGap + 1) ++end;
     const SlotRange range(slots[first], slots[end - 1] + 1);
-    reads.push_back(read_bytes(
-        file, range.offset, buffer_.subspan(range.offset - get_slot_offset(first_slot_), range.size)));
+    reads.push_back(
+        read_bytes(file, range.offset,
+                   buffer_.subspan(range.offset - get_slot_offset(first_slot_), range.size)));
   }
   co_return co_await wait_for_all(reads);
 }

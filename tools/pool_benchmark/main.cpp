@@ -48,7 +48,8 @@ class StoreBenchmark : public BenchmarkStore {
     fmt::print(
         "{:.0f} writes/s; per write: {:.1f} us of CPU, {:.2f} slots written, {:.2f} relocations, "
         "{:.2f} reads of {:.1f} KiB in all\n",
-        count / seconds, static_cast<double>(std::clock() - cpu_time) * 1e6 / CLOCKS_PER_SEC / count,
+        count / seconds,
+        static_cast<double>(std::clock() - cpu_time) * 1e6 / CLOCKS_PER_SEC / count,
         (store.get_log().get_committed_slot_count() - slot_count) / count,
         (metrics.pool_relocated_bytes - relocated_bytes) / count / kBlockSize,
         reads.read_count / count, reads.byte_count / count / 1024);
@@ -188,10 +189,11 @@ int main(int argc, char** argv) {
   app.add_option("--index-cache-size", options.index_cache_bytes)
       ->transform(CLI::AsSizeValue(false));
   std::string mode = "data";
-  app.add_option("--mode", mode,
-                 "uniform and skewed overwrite half of the data per round, with few writes in "
-"flight; index omits the blocks; synthetic also generates the initial index pages; "
-                 "snapshots is like index, for a volume with snapshots")
+  app.add_option(
+         "--mode", mode,
+         "uniform and skewed overwrite half of the data per round, with few writes in "
+         "flight; index omits the blocks; synthetic also generates the initial index pages; "
+         "snapshots is like index, for a volume with snapshots")
       ->check(CLI::IsMember({"data", "uniform", "skewed", "index", "synthetic", "snapshots"}));
   uint32_t snapshot_count = 1;
   app.add_option("--snapshots", snapshot_count, "For --mode snapshots")

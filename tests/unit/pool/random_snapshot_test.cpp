@@ -306,7 +306,8 @@ TEST(PoolRandomSnapshots, ReadsMatchTheModel) {
         seed % 3 == 0 ? SnapshotWorkload{6, 6, 0, 3} : SnapshotWorkload{2, 120, seed % 2 * 6, 12};
     RandomSnapshotRun(seed, workload).run_operations();
   });
-  expect_probes({"pool.write_history_page", "pool.reuse_history_page", "pool.collect_segment", "pool.write_page_delta", "pool.list_page_delta", "pool.open_page_segment",
+  expect_probes({"pool.write_history_page", "pool.reuse_history_page", "pool.collect_segment",
+                 "pool.write_page_delta", "pool.list_page_delta", "pool.open_page_segment",
                  "pool.read_corrupt_block", "pool.revert_block", "pool.erase_missing_history",
                  "pool.collect_tombstones"});
 }

@@ -3,6 +3,7 @@
 import errno
 import json
 import os
+import random
 import re
 import time
 
@@ -142,6 +143,28 @@ def wait_for_placement(cluster):
 
     cluster.wait_for_health()
     wait_until(is_placement_stable, "the end of the replica moves")
+
+
+def test_random_writes_beyond_the_index_cache_survive_crashes(define_cluster):
+    cluster = start_cluster_with_disks(define_cluster, [("a", "256M"), ("b", "256M")])
+    data = bytearray(create_filled_volume(cluster, "disk", 96 * MIB, "write-through"))
+    generator = random.Random(1)
+    for name in [*cluster.get_node_names("pool"), cluster.get_node_names("controller")[0]]:
+        disk = open_disk(cluster, "disk")
+        for count in range(600):
+            offset = generator.randrange(0, len(data), BLOCK_SIZE)
+            if count % 8 == 0:
+                payload = bytes(BLOCK_SIZE)
+                disk.handle.trim(BLOCK_SIZE, offset)
+            else:
+                disk.write(payload := generator.randbytes(BLOCK_SIZE), offset)
+            data[offset:offset + BLOCK_SIZE] = payload
+        disk.handle.shutdown()
+        cluster.kill_nodes(name)
+        cluster.start_node(name)
+        cluster.wait_for_health()
+    empty_caches(cluster)
+    assert_contents(cluster, "disk", data)
 
 
 def test_unequal_disks_store_nine_tenths_of_the_reported_capacity(define_cluster):

@@ -58,9 +58,8 @@ class IndexBenchmark : public BenchmarkStore {
   }
 
   void measure_deletion() {
-    auto next_map = std::make_shared<ClusterMap>(*map);
-    next_map->settings.next_volume_id = 2;
-    store.set_map(std::move(next_map));
+    create_volume();
+    edit_map([](MapEditor& editor) { editor.erase_volume(1); });
     print_result("volume deletion", extent_count_,
                  run_until([this] { return store.get_index().get_block_count() == 0; }));
   }

@@ -82,7 +82,7 @@ PoolPressure SchedulePlanner::measure_pressure(const std::vector<NodeMetrics>& r
           shard.used_bytes - std::min(shard.used_bytes, shard.pool_deleted_bytes);
       const bool is_critical =
           shard.pool_snapshot_bytes != 0 &&
-          ((shard.pool_full_shard_count != 0 && shard.pool_deleted_bytes == 0) ||
+          (shard.pool_full_shard_count != 0 ||
            live_bytes * 100 >= shard.capacity_bytes * kCriticalPressurePercent);
       pressure = std::max(pressure, is_critical ? PoolPressure::kCritical : PoolPressure::kHigh);
     }

@@ -53,7 +53,8 @@ void SpaceReporter::announce_changes() {
 void SpaceReporter::handle_tick() {
   ShardMetrics& metrics = context_.metrics;
   const bool is_full = context_.store.is_full();
-  metrics.pool_full_shard_count = is_full ? 1 : 0;
+  // A shard that can purge refuses no write, so it must not refuse snapshots or raise an alert.
+  metrics.pool_full_shard_count = is_full && !context_.purger.can_free_space() ? 1 : 0;
   const uint64_t used_bytes = metrics.used_bytes;
   const uint64_t capacity_bytes = metrics.capacity_bytes;
   SpaceLevel level = SpaceLevel::kSufficient;

@@ -2,6 +2,7 @@
 
 import errno
 import os
+from pathlib import Path
 
 import nbd
 import pytest
@@ -154,3 +155,21 @@ def test_the_limit_of_cloned_snapshots_names_a_deleted_clone(cluster):
     assert "volume purge" in message and "clone-7" in message
     cluster.run_command("volume", "purge", "clone-7")
     cluster.run_command("volume", "clone", "disk@last", "new")
+
+
+def test_a_shard_that_can_purge_does_not_count_as_full(start_cluster):
+    """That count refuses snapshots. No write fails while only one replica has purged, either."""
+    cluster = start_cluster(controllers=2, cache_size="32M", **SMALL_POOL)
+    create_filled_volume(cluster, "old", 48 * MIB, "write-through")
+    delete_volume(cluster, "old")
+    cluster.create_volume("new", 64 * MIB, "write-through")
+    disk = open_disk(cluster, "new")
+    log_path = Path(cluster.get_node("pool-1").log_path)
+    with cluster.pause_node("etcd-1"):  # Delays the purge.
+        cookies = [disk.submit_write(os.urandom(MIB), index * MIB) for index in range(64)]
+        wait_until(lambda: not disk.poll_request(cookies[-1], 0.1)
+                   and "is full" in log_path.read_text(), "a full shard")
+        assert list_values(cluster, "pool_full_shards", role="pool") == [0, 0]
+    for cookie in cookies:
+        disk.wait_for_request(cookie)
+    assert list_deleted_names(cluster) == []

@@ -144,8 +144,14 @@ std::optional<RequestExecutor::Outcome> RequestExecutor::check_overwrite(Request
   if (verdict == SpaceVerdict::kPending) return Outcome::kNeedsEvent;
   // It waits in its host, where it holds no lock, reservation or share of a connection.
   if (verdict == SpaceVerdict::kDeferred) return finish_request(request, IoStatus::kRetry);
-  if (verdict == SpaceVerdict::kNoSpace) return finish_request(request, IoStatus::kNoSpace);
-  return std::nullopt;
+  if (verdict != SpaceVerdict::kNoSpace) return std::nullopt;
+  // A small shard that has finished a purge refuses a write that was checked for another's sake.
+  const auto is_purging = [](const SpaceAccount* account) {
+    return account->is_full() && account->can_purge();
+  };
+  return finish_request(request, std::ranges::any_of(home_.space.get_accounts(), is_purging)
+                                     ? IoStatus::kRetry
+                                     : IoStatus::kNoSpace);
 }
 
 std::optional<RequestExecutor::Outcome> RequestExecutor::reserve_space(Request& request,

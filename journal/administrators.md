@@ -19,6 +19,10 @@ another administrator could repeat the request and be sent that key under its ow
 | The cluster key, sent masked | No: existing keys need the old derivation too, and the issuer has seen the key anyway. |
 | The issuer's key (chosen) | One derivation for old and new hosts, and no host key on the network. `admin delete` can name exactly the hosts at risk. The cost is that only the issuer can run `host secrets`. |
 
+No derivation helps against an issuer who has kept the file that it wrote, so only a new key ends its access. Two stricter defaults were rejected. Fencing the
+hosts at the deletion stops every host of a provisioning script, or of `admin`. Refusing the deletion until they are rekeyed leaves a leaked key with its whole role
+meanwhile. So the deletion succeeds, and `status` warns until the last of those hosts is rekeyed.
+
 ## Enforcement
 
 A viewer is refused in the handshake of every data shard, so requests get no new check. Refusing only its sessions would not do: an administrator's

@@ -1,6 +1,5 @@
 #include "cli/client_file_output.hpp"
 #include "cli/command.hpp"
-#include "config/cluster_config.hpp"
 #include "management/administrator_operations.hpp"
 #include "management/command_error.hpp"
 
@@ -11,28 +10,18 @@ struct AdministratorArguments {
   std::string name;
   std::string role_name;
   std::filesystem::path output_path;
-  std::filesystem::path cluster_path;
 };
 
-// Adds a command that uses the cluster key if it has --cluster-file.
 CLI::App& add_administrator_change(CLI::App& noun, const std::string& name,
                                    const std::string& description, CommandOptions& client,
                                    const std::shared_ptr<AdministratorArguments>& arguments,
                                    void (*action)(ClusterConnection&, const AdministratorArguments&,
                                                   bool is_json)) {
-  CLI::App& command = *noun.add_subcommand(name, description);
-  add_config_option(command, client);
+  CLI::App& command = add_cluster_key_command(
+      noun, name, description, client, [arguments, action, &client](ClusterConnection& connection) {
+        action(connection, *arguments, client.is_json);
+      });
   command.add_option("NAME", arguments->name, "The administrator's name")->required();
-  add_cluster_file_option(command, arguments->cluster_path)
-      ->description("Use the cluster key, if no administrator's key is left");
-  command.callback([arguments, action, &client] {
-    ClusterConnection connection(
-        arguments->cluster_path.empty()
-            ? require_success(load_client_config(client.config_path))
-            : make_client_config(require_success(load_cluster_config(arguments->cluster_path))),
-        make_notice_printer());
-    action(connection, *arguments, client.is_json);
-  });
   return command;
 }
 
@@ -54,15 +43,22 @@ void run_administrator_creation(ClusterConnection& connection,
 
 void run_administrator_deletion(ClusterConnection& connection,
                                 const AdministratorArguments& arguments, bool is_json) {
-  const std::vector<std::string> host_names =
-      apply_administrator_deletion(connection, arguments.name);
+  const IssuedKeys keys = apply_administrator_deletion(connection, arguments.name);
   if (is_json) {
-    print_json({{"map_version", connection.get_map()->version}, {"issued_host_keys", host_names}});
+    print_json({{"map_version", connection.get_map()->version},
+                {"issued_host_keys", keys.host_names},
+                {"issued_administrator_keys", keys.administrator_names}});
   }
-  if (host_names.empty()) return;
-  print_warning(fmt::format(
-      "{:?} has issued the keys of these hosts, and can use them until 'symblock host rekey': {}",
-      arguments.name, format_name_list(host_names)));
+  if (!keys.host_names.empty()) {
+    print_warning(fmt::format(
+        "{:?} has issued the keys of these hosts, and can use them until 'symblock host rekey': {}",
+        arguments.name, format_name_list(keys.host_names)));
+  }
+  if (!keys.administrator_names.empty()) {
+    print_warning(
+        fmt::format("{:?} has created these administrators, and may have kept their keys: {}",
+                    arguments.name, format_name_list(keys.administrator_names)));
+  }
 }
 
 void add_token_command(CLI::App& noun, CommandOptions& client) {
@@ -124,6 +120,7 @@ void add_administrator_commands(CLI::App& root, CommandOptions& client) {
                        print_rows(describe_administrators(connection),
                                   {{"NAME", "name"},
                                    {"ROLE", "role"},
+                                   {"CREATOR", "creator"},
                                    {"SESSIONS", "session_count"},
                                    {"HOST KEYS", "issued_host_key_count"}},
                                   client.is_json);

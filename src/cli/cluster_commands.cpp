@@ -65,8 +65,9 @@ void add_cluster_commands(CLI::App& root, CommandOptions& client) {
     print_json(
         {{"map_version", connection.get_map()->version}, {"damaged_volumes", damaged_names}});
   };
-  add_client_command(noun, "stop", "Destage everything, so that all machines can be powered off",
-                     client, stop_cluster);
+  add_cluster_key_command(noun, "stop",
+                          "Destage everything, so that all machines can be powered off", client,
+                          stop_cluster);
   add_change_command(noun, "resume", "Cache writes again after a stop", client,
                      AdminOperation::kResumeCluster);
   add_rekey_command(noun, client);

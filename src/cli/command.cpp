@@ -2,6 +2,7 @@
 
 #include "base/units.hpp"
 #include "cli/output.hpp"
+#include "config/cluster_config.hpp"
 #include "management/command_error.hpp"
 
 namespace symblock {
@@ -36,6 +37,25 @@ CLI::App& add_client_command(CLI::App& parent, const std::string& name,
   command.callback([&client, action = std::move(action)] {
     ClusterConnection connection(require_success(load_client_config(client.config_path)),
                                  make_notice_printer());
+    action(connection);
+  });
+  return command;
+}
+
+CLI::App& add_cluster_key_command(CLI::App& parent, const std::string& name,
+                                  const std::string& description, CommandOptions& client,
+                                  std::function<void(ClusterConnection&)> action) {
+  CLI::App& command = *parent.add_subcommand(name, description);
+  add_config_option(command, client);
+  const auto cluster_path = std::make_shared<std::filesystem::path>();
+  add_cluster_file_option(command, *cluster_path)
+      ->description("Use this cluster file's key instead of an administrator's");
+  command.callback([cluster_path, &client, action = std::move(action)] {
+    ClusterConnection connection(
+        cluster_path->empty()
+            ? require_success(load_client_config(client.config_path))
+            : make_client_config(require_success(load_cluster_config(*cluster_path))),
+        make_notice_printer());
     action(connection);
   });
   return command;

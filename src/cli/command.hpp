@@ -43,6 +43,11 @@ CLI::App& add_client_command(CLI::App& parent, const std::string& name,
                              const std::string& description, CommandOptions& client,
                              std::function<void(ClusterConnection&)> action);
 
+// As add_client_command, but with --cluster-file the command uses the cluster key.
+CLI::App& add_cluster_key_command(CLI::App& parent, const std::string& name,
+                                  const std::string& description, CommandOptions& client,
+                                  std::function<void(ClusterConnection&)> action);
+
 using ChangeAction = std::function<void(ClusterConnection&, AdminRequest&)>;
 
 // Adds a command whose `action` applies the returned request, once its options have filled it in.

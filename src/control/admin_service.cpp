@@ -355,7 +355,11 @@ std::optional<AdminReply> AdminService::find_outcome(PendingRequest& request) {
                       .is_base_version_expired = !request.is_proposed};
   }
   const AdminOperation operation = request.envelope.request.operation;
-  if (needs_fencing(request.envelope.request) && receipt->error.code == 0 &&
+  // An earlier deletion may have timed out while it waited for the administrator's writes.
+  const bool may_repeat_deletion =
+      operation == AdminOperation::kDeleteAdministrator && receipt->error.code == ENOENT;
+  if (needs_fencing(request.envelope.request) &&
+      (receipt->error.code == 0 || may_repeat_deletion) &&
       !fence_tracker_.has_taken_effect(request.envelope.request, receipt->version) &&
       is_rule_enabled("control.close_barrier")) {
     awaited_fenced_version_ =

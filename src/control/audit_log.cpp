@@ -77,8 +77,10 @@ std::string format_request(const AdminRequest& request) {
   return name + format_arguments(request);
 }
 
+// Never splits a UTF-8 sequence.
 std::string truncate_text(const std::string& text, size_t max_size) {
   if (text.size() <= max_size) return text;
+  while (max_size > 0 && (static_cast<uint8_t>(text[max_size]) & 0xc0U) == 0x80) --max_size;
   return fmt::format("{}... ({} bytes)", text.substr(0, max_size), text.size());
 }
 

@@ -32,9 +32,10 @@ Json handle_administrator_creation(ApiCall& call) {
 }
 
 Json handle_administrator_deletion(ApiCall& call) {
-  const auto host_names = apply_administrator_deletion(call.connection, call.get_string("name"));
+  const IssuedKeys keys = apply_administrator_deletion(call.connection, call.get_string("name"));
   Json result = call.describe_change();
-  result["issued_host_keys"] = host_names;
+  result["issued_host_keys"] = keys.host_names;
+  result["issued_administrator_keys"] = keys.administrator_names;
   return result;
 }
 

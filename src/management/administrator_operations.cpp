@@ -16,6 +16,12 @@ std::vector<std::string> list_issued_hosts(const ClusterMap& map, AdministratorI
   return names;
 }
 
+std::string get_creator_name(const ClusterMap& map, const Administrator& administrator) {
+  if (administrator.creator_id == 0) return "(cluster key)";
+  const Administrator* creator = find_administrator(map, administrator.creator_id);
+  return creator != nullptr ? creator->name : "(deleted)";
+}
+
 std::string_view get_audit_outcome(const AuditEntry& entry) {
   return entry.error.code == 0 ? "done" : "refused";
 }
@@ -61,8 +67,7 @@ ClientConfig issue_administrator_key(ClusterConnection& connection, const std::s
 }
 
 // A deletion closes the connections of its subject, which then could not learn the outcome.
-std::vector<std::string> apply_administrator_deletion(ClusterConnection& connection,
-                                                      const std::string& name) {
+IssuedKeys apply_administrator_deletion(ClusterConnection& connection, const std::string& name) {
   connection.require_administrator();
   const MapPointer map = connection.fetch_map();
   const Administrator* administrator = find_administrator(*map, name);
@@ -71,9 +76,13 @@ std::vector<std::string> apply_administrator_deletion(ClusterConnection& connect
       administrator->role == AdminRole::kAdministrator) {
     throw CommandError(EBUSY, "{:?} cannot delete itself; use another administrator's key", name);
   }
-  return list_issued_hosts(
-      *connection.apply_change({.operation = AdminOperation::kDeleteAdministrator, .name = name}),
-      id);
+  const MapPointer result =
+      connection.apply_change({.operation = AdminOperation::kDeleteAdministrator, .name = name});
+  IssuedKeys keys{.host_names = list_issued_hosts(*result, id)};
+  for (const Administrator* other : list_administrators(*result)) {
+    if (other->creator_id == id) keys.administrator_names.push_back(other->name);
+  }
+  return keys;
 }
 
 Json::array_t describe_administrators(ClusterConnection& connection) {
@@ -85,6 +94,7 @@ Json::array_t describe_administrators(ClusterConnection& connection) {
     rows.push_back({{"name", administrator->name},
                     {"id", id},
                     {"role", get_admin_role_name(administrator->role)},
+                    {"creator", get_creator_name(*map, *administrator)},
                     {"session_count", std::ranges::count(std::views::values(*map->sessions), id,
                                                          &Session::administrator_id)},
                     {"issued_host_key_count", list_issued_hosts(*map, id).size()}});

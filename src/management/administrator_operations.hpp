@@ -12,9 +12,14 @@ namespace symblock {
 // Returns the new administrator's client file.
 ClientConfig issue_administrator_key(ClusterConnection& connection, const std::string& name,
                                      AdminRole role);
-// Returns the hosts whose keys it has issued, and so can still derive.
-std::vector<std::string> apply_administrator_deletion(ClusterConnection& connection,
-                                                      const std::string& name);
+
+// The holders of the keys that an administrator has seen. Its deletion does not revoke them.
+struct IssuedKeys {
+  std::vector<std::string> host_names;
+  std::vector<std::string> administrator_names;
+};
+
+IssuedKeys apply_administrator_deletion(ClusterConnection& connection, const std::string& name);
 // Ordered by name.
 Json::array_t describe_administrators(ClusterConnection& connection);
 

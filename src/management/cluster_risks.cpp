@@ -11,6 +11,7 @@
 #include "management/redundancy_estimate.hpp"
 #include "management/rollback_operations.hpp"
 #include "management/schedule_operations.hpp"
+#include "map/administrators.hpp"
 #include "map/drain_transitions.hpp"
 #include "map/failure_domains.hpp"
 #include "map/map_check.hpp"
@@ -307,6 +308,12 @@ RiskList find_warnings(const ClusterStatus& status) {
         Health::kOk, status.map->find_node(metrics.node)->name,
         "The kernel reports no ECC memory, so a flipped bit can cause a wrong answer",
         "Use ECC memory, and load its EDAC driver.");
+  }
+  for (const auto& [id, host] : *status.map->hosts) {
+    if (find_administrator(*status.map, host.key_issuer_id) != nullptr) continue;
+    warnings.add_node_risk(Health::kOk, host.name,
+                           "A deleted administrator can use the keys that it issued to these hosts",
+                           "Run 'symblock host rekey' for each.");
   }
   return warnings;
 }

@@ -8,8 +8,8 @@ namespace symblock {
 
 // Returns the risks, the most severe first.
 RiskList find_risks(const ClusterStatus& status);
-// Returns the lasting properties of the machines that weaken a promise. They never lower the
-// health.
+// Returns the lasting properties of the machines and keys that weaken a promise. They never lower
+// the health.
 RiskList find_warnings(const ClusterStatus& status);
 
 }  // namespace symblock

@@ -6,6 +6,7 @@
 #include "base/wall_clock.hpp"
 #include "management/command_error.hpp"
 #include "management/interruption_marks.hpp"
+#include "management/polling.hpp"
 #include "management/volume_allocation.hpp"
 #include "management/volume_operations.hpp"
 #include "management/volume_usage.hpp"
@@ -52,12 +53,25 @@ Json create_snapshots(ClusterConnection& connection, const SnapshotSelection& se
 
 std::optional<Json> describe_created_snapshots(ClusterConnection& connection,
                                                const SnapshotSelection& selection) {
-  const MapPointer map = connection.get_map();
+  MapPointer map = connection.get_map();
+  const auto has_creation_ended = [&] {
+    const auto entries =
+        get_named_snapshots(VolumeView(*map, connection.get_host_name()), selection.names);
+    if (!entries || std::ranges::all_of(*entries, [](const VolumeSnapshot& entry) {
+          return is_closed(*entry.snapshot);
+        })) {
+      return true;
+    }
+    map = connection.apply_change({.operation = AdminOperation::kFetchMap});
+    return false;
+  };
+  if (!wait_until(has_creation_ended, kSnapshotCreationTimeout)) {
+    throw CommandError(ETIMEDOUT, "the snapshots are still being created; see 'symblock status'");
+  }
   const auto entries =
       get_named_snapshots(VolumeView(*map, connection.get_host_name()), selection.names);
   if (!entries || std::ranges::any_of(*entries, [&](const VolumeSnapshot& entry) {
-        return !is_closed(*entry.snapshot) ||
-               entry.snapshot->first_id != entries->front().snapshot->first_id;
+        return entry.snapshot->first_id != entries->front().snapshot->first_id;
       })) {
     return std::nullopt;
   }

@@ -18,6 +18,7 @@ struct SnapshotSelection {
 // Returns the descriptions of the new snapshots.
 Json create_snapshots(ClusterConnection& connection, const SnapshotSelection& selection);
 // Returns what their creation has returned, or nothing unless they exist and have one instant.
+// Waits while they are being created.
 std::optional<Json> describe_created_snapshots(ClusterConnection& connection,
                                                const SnapshotSelection& selection);
 // Without `volume_names`, describes the snapshots of all volumes. Ordered by volume, oldest first.

@@ -2,8 +2,13 @@
 
 import concurrent.futures
 import errno
+import hmac
 import itertools
+import re
+import struct
 import threading
+import tomllib
+from pathlib import Path
 
 import pytest
 
@@ -13,6 +18,7 @@ from native_client import NativeClient, get_shard_address
 from test_json_output import COMMAND_LINES
 from volume_data import BLOCK_SIZE, MIB, assert_contents, create_filled_volume
 
+DEPLOYMENT_PAGE = Path(__file__).parents[2] / "docs" / "deployment.md"
 ROLES = ("viewer", "operator", "administrator")
 # A command without an entry needs the role operator.
 VIEWER_VERBS = {"list", "show", "status", "top", "locate", "token"}
@@ -124,6 +130,23 @@ def test_no_write_of_a_deleted_administrator_follows_the_deletion(cluster, libra
     assert "was deleted" in cluster.get_error("status", "--config", path)["message"]
 
 
+def test_repeated_deletion_waits_for_an_offline_slice(cluster, library):
+    cluster.create_volume("disk", MIB)
+    writer = Host(library, create_administrator(cluster, "alice", "operator"))
+    writer.write(0, b"a" * BLOCK_SIZE)
+    writer.close()
+    location = cluster.locate_offset("disk", 0)
+    cluster.kill_nodes(location["home"], *location["mirrors"])
+    cluster.wait_for_health("offline")
+    deletion = cluster.start_command("admin", "delete", "alice")
+    wait_until(lambda: len(cluster.run_query("admin", "list")) == 1, "the deletion's commit")
+    deletion.kill()
+    deletion.wait()
+    assert cluster.get_error("admin", "delete", "alice")["code"] == "timeout"
+    cluster.start()
+    assert cluster.get_error("admin", "delete", "alice")["code"] == "not_found"
+
+
 def test_first_administrator_is_replaced_without_a_stop(cluster, library):
     data = create_filled_volume(cluster, "disk", MIB)
     old_host_path = cluster.create_host("web", "disk")
@@ -136,6 +159,12 @@ def test_first_administrator_is_replaced_without_a_stop(cluster, library):
     assert cluster.get_error("status", "--config", old_path)["code"] == "permission_denied"
     assert_contents(cluster, "disk", data)
     cluster.run_command("volume", "list", "--config", old_host_path)
+    # A storage machine may still have the deleted key.
+    [ups_command] = set(re.findall(r"symblock (cluster stop --.*)", DEPLOYMENT_PAGE.read_text()))
+    ups_command = ups_command.replace("/etc/symblock/client.toml", str(old_path))
+    cluster.run_command(*ups_command.replace("/etc/symblock", str(cluster.directory)).split())
+    assert cluster.get_status()["is_stopping"]
+    cluster.run_command("cluster", "resume")
 
     host_path = cluster.directory / "new.toml"
     cluster.run_command("host", "rekey", "web", "-o", host_path)
@@ -154,6 +183,56 @@ def test_first_administrator_is_replaced_without_a_stop(cluster, library):
                         "-o", cluster.config_path)
     assert list_audit(cluster, "--limit", 1) == [
         ("(cluster key)", 'admin create "bob" --role administrator', None)]
+
+
+def test_keys_that_a_deleted_administrator_has_issued_are_reported(cluster):
+    path = create_administrator(cluster, "alice", "administrator")
+    cluster.run_command("admin", "create", "bob", "--role", "viewer", "-o", "-", "--config", path)
+    cluster.run_command("host", "create", "web", "--nqn", "nqn.web", "-o", "-", "--config", path)
+    cluster.create_host("other")
+
+    def list_creators():
+        return {row["name"]: row["creator"] for row in cluster.run_query("admin", "list")}
+
+    def list_key_warnings():
+        return [text for text in cluster.get_status()["warnings"] if "host rekey" in text]
+
+    assert list_creators() == {"admin": "(cluster key)", "alice": "admin", "bob": "alice"}
+    assert list_key_warnings() == []
+    result = cluster.run_query("admin", "delete", "alice")
+    assert (result["issued_host_keys"], result["issued_administrator_keys"]) == (["web"], ["bob"])
+    assert list_creators()["bob"] == "(deleted)"
+    [warning] = list_key_warnings()
+    assert "hosts: web." in warning
+
+    assert cluster.get_error("host", "secrets", "web")["code"] == "permission_denied"
+    cluster.run_command("host", "rekey", "web", "-o", "-")
+    assert cluster.run_query("host", "secrets", "web")["dhchap_secret"]
+    assert list_key_warnings() == []
+
+
+@pytest.mark.xfail(reason="a host's key is derived from its issuer's", strict=True,
+                   raises=pytest.fail.Exception)
+def test_deleted_administrator_cannot_pose_as_a_host(cluster, library):
+    cluster.create_volume("disk", MIB)
+    path = create_administrator(cluster, "alice", "operator")
+    host_path = cluster.directory / "web.toml"
+    cluster.run_command("host", "create", "web", "-o", host_path, "--config", path)
+    cluster.run_command("host", "grant", "web", "disk")
+    host_config = tomllib.loads(host_path.read_text())
+    derived_key = hmac.digest(
+        bytes.fromhex(tomllib.loads(path.read_text())["key"]),
+        b"symblock host key\0" + struct.pack("<I", host_config["key_version"]) + b"web", "sha256")
+    assert derived_key.hex() == host_config["key"]
+    cluster.run_command("admin", "delete", "alice")
+    with pytest.raises(OSError):
+        Host(library, host_path).close()
+
+
+def test_truncated_audit_entry_is_valid_utf8(cluster):
+    for prefix in ("", "x"):  # One of them puts the limit inside a character.
+        cluster.run_command("host", "fence", prefix + "\u00e9" * 300, expected_status=1)
+    assert cluster.run_command("audit", "list").stdout.count("\u00e9... (") == 2
 
 
 def test_audit_log_has_each_change_once_through_the_loss_of_controllers(cluster):

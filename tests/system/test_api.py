@@ -175,6 +175,18 @@ def test_a_repeated_creation_differs_from_a_conflict(cluster, client):
     assert other.call_route("POST", path, body)["client_file_text"] is None
 
 
+def test_concurrent_repetitions_of_a_snapshot_return_the_same_one(cluster, client):
+    create_filled_volume(cluster, "disk", MIB)
+    clients = [ApiClient(cluster, client.token) for _ in range(8)]
+    for index in range(3):
+        with concurrent.futures.ThreadPoolExecutor(len(clients)) as executor:
+            futures = [executor.submit(sender.send_request, "POST", "/v1/snapshots",
+                                       {"name": f"disk@s{index}"}) for sender in clients]
+        responses = [future.result() for future in futures]
+        assert sorted(status for status, _ in responses) == [200] * 7 + [201]
+        assert len({snapshot["cut_version"] for _, snapshot in responses}) == 1
+
+
 def test_lists_have_filters_and_pages(cluster, client):
     names = [f"{prefix}-{index}" for prefix in ("web", "db") for index in range(11)]
     client.call_route("POST", "/v1/volumes", {"names": names, "size_bytes": MIB})

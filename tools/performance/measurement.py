@@ -25,6 +25,8 @@ def create_parser(description: str | None) -> argparse.ArgumentParser:
     parser.add_argument("--controllers", type=int, default=8)
     parser.add_argument("--shards", type=int, default=1, help="per controller")
     parser.add_argument("--cache-size", default="1G", help="per controller")
+    parser.add_argument("--pool-nodes", type=int, default=3)
+    parser.add_argument("--pool-replicas", type=int, help="as for `symblock up`")
     parser.add_argument("--hosts", type=int, default=600)
     parser.add_argument("--threads", type=int, default=8, help="that run the hosts")
     parser.add_argument("--separate-cpus", action="store_true",
@@ -47,6 +49,7 @@ def start_cluster(arguments: argparse.Namespace,
     options = ClusterOptions(controllers=arguments.controllers, shards=arguments.shards,
                              cache_size=arguments.cache_size, pool_shards=None, pool_capacity=None,
                              etcd_members=None, slices=None, destage_age=destage_age,
+                             pool_nodes=arguments.pool_nodes, pool_replicas=arguments.pool_replicas,
                              pin_shards=arguments.pin_shards)
     cpus = sorted(os.sched_getaffinity(0))
     host_cpu_count = arguments.threads if arguments.separate_cpus else 0

@@ -30,6 +30,7 @@ An undeletion raises `recovery_version`, so a client that got `ENODEV` cannot wr
 | The shard is full, or refuses a write | `pool.purge_before_refusal` | `WritesToAFullPoolWaitForThePurgeOfTheOldestVolumeWithData` |
 | A home finds that a large write's payload does not fit | `request_purge_for_payload` | `LargeOverwriteAsksForAPurge` |
 | A rebuild or a write has waited for 20 failure timeouts | `pool.purge_after_waits` | `BlockedRebuildPurgesDeletedVolumes` |
+| None, if an absent controller's cache would take all the freed space too | `pool.purge_only_to_end_restriction` | `WaitThatNoPurgeEndsSparesDeletedVolumes` |
 | An empty clone keeps the blocks of its purged parent | `pool.purge_last_clones` | `EmptyCloneIsPurgedForItsParentsSpace` |
 | The volume was undeleted since the proposal | `map.purge_skips_undeleted_volumes` | `DelayedPurgeSparesAVolumeThatWasUndeleted` |
 

@@ -366,7 +366,7 @@ Task<> HomeRequests::check_space(RequestOrigin origin, PoolSpaceRequest request)
                  ? get_write_status(ENOSPC)
                  : space_checker_.check_write(id, request, pending_new_block_count_);
   }
-  if (status == PoolStatus::kDeferred) context_.purger.record_wait();
+  if (status == PoolStatus::kDeferred) context_.purger.record_deferred_write();
   if (status == PoolStatus::kNoSpace &&
       (context_.purger.request_space() || context_.purger.has_purged_recently())) {
     status = PoolStatus::kDeferred;

@@ -102,8 +102,8 @@ uint64_t ReservationTable::count_reservable_blocks() const {
   return subtract_withheld_blocks(context_.store.count_reservable_blocks());
 }
 
-bool ReservationTable::is_restricted() const {
-  const uint64_t count = context_.store.count_reservable_data_blocks();
+bool ReservationTable::is_restricted(uint64_t freed_block_count) const {
+  const uint64_t count = context_.store.count_reservable_data_blocks() + freed_block_count;
   return subtract_withheld_blocks(count) + count_withheld_blocks() > count;
 }
 

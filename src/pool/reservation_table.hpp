@@ -36,8 +36,9 @@ class ReservationTable {
   // Those of PoolStore, without the space for dirty blocks that no home has reported.
   [[nodiscard]] uint64_t count_reservable_data_blocks() const;
   [[nodiscard]] uint64_t count_reservable_blocks() const;
-  // Whether such blocks may fill the shard, so that only overwrites are admitted.
-  [[nodiscard]] bool is_restricted() const;
+  // Whether such blocks may fill the shard, so that only overwrites are admitted, even after
+  // `freed_block_count` blocks have been freed.
+  [[nodiscard]] bool is_restricted(uint64_t freed_block_count = 0) const;
   [[nodiscard]] const SurplusReplicas& get_surplus() const { return surplus_; }
   // Whether the end of a fault will raise the reservable space.
   [[nodiscard]] bool expects_space() const;

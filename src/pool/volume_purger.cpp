@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <functional>
 #include <map>
+#include <set>
 #include <utility>
 
 #include "base/test_hooks.hpp"
@@ -93,7 +94,13 @@ bool VolumePurger::is_holding_space(const Candidate& candidate) const {
 void VolumePurger::measure_volumes() {
   next_measurement_time_ = context_.scheduler.get_time() + context_.options.failure_timeout;
   uint64_t block_count = 0;
-  for (const Candidate& candidate : candidates_) block_count += count_blocks(candidate.id);
+  std::set<VolumeId> ancestor_ids;
+  for (const Candidate& candidate : candidates_) {
+    block_count += count_blocks(candidate.id);
+    ancestor_ids.insert(candidate.ancestor_ids.begin(), candidate.ancestor_ids.end());
+  }
+  freeable_block_count_ = block_count;
+  for (const VolumeId id : ancestor_ids) freeable_block_count_ += count_blocks(id);
   context_.metrics.pool_deleted_bytes = block_count * kBlockSize;
   has_held_space_ =
       std::ranges::any_of(candidates_, std::bind_front(&VolumePurger::is_holding_space, this));
@@ -151,6 +158,13 @@ void VolumePurger::record_wait() {
   if (now - first_wait_time_ >= kPersistentWaitFactor * timeout &&
       is_rule_enabled("pool.purge_after_waits")) {
     request_space();
+  }
+}
+
+void VolumePurger::record_deferred_write() {
+  if (!context_.reservations.is_restricted(freeable_block_count_) ||
+      !is_rule_enabled("pool.purge_only_to_end_restriction")) {
+    record_wait();
   }
 }
 

@@ -25,6 +25,8 @@ class VolumePurger {
   // For a write or a copy that waits for space, which the end of a fault may free instead. Purges
   // only if such waits persist.
   void record_wait();
+  // The same for a write, unless it would also wait for an absent controller after every purge.
+  void record_deferred_write();
 
  private:
   struct Candidate {
@@ -41,6 +43,7 @@ class VolumePurger {
   ShardContext& context_;
   std::vector<Candidate> candidates_;  // The deleted volumes, in the order of their purges.
   bool has_held_space_ = false;
+  uint64_t freeable_block_count_ = 0;  // An upper bound for the purge of all candidates.
   Timestamp next_measurement_time_{};
   std::vector<VolumeId> proposed_ids_;  // Until one of them has changed, or the timeout.
   Timestamp proposal_timeout_{};

@@ -86,14 +86,15 @@ def test_deleting_a_volume_with_data_needs_a_flag(cluster):
     assert cluster.get_volume_names() == []
 
 
-def test_a_reused_name_has_none_of_the_old_data(cluster, library):
-    """A paused pool node delays the deletion of the old blocks until after the new write."""
+@pytest.mark.parametrize("options", [[], ["--purge"]])
+def test_a_reused_name_has_none_of_the_old_data(cluster, library, options):
+    """A paused pool node delays the purge of the old blocks until after the new write."""
     create_filled_volume(cluster, "disk")
     old_disk = open_disk(cluster, "disk")
     old_host = Host(library, cluster.config_path)
     block = os.urandom(BLOCK_SIZE)
     with cluster.pause_node(cluster.locate_offset("disk", 0)["pool_nodes"][0]):
-        cluster.run_command("volume", "delete", "disk", "--accept-data-loss", "--detach")
+        cluster.run_command("volume", "delete", "disk", "--accept-data-loss", "--detach", *options)
         with pytest.raises(nbd.Error):
             old_disk.write(os.urandom(BLOCK_SIZE))
         with pytest.raises(nbd.Error):

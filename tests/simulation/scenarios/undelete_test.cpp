@@ -200,6 +200,46 @@ TEST(Undelete, LargeOverwriteAsksForAPurge) {
   run_scenario("request_purge_for_payload", script, options);
 }
 
+// After a power failure, the pool shards keep space for the cache of a controller that starts late.
+// Returns a write to an unallocated block, which has waited for that space.
+RequestPointer submit_write_without_controller(Scenario& scenario, SimulatedNode& controller) {
+  for (SimulatedNode& node : scenario.get_nodes()) node.kill();
+  for (SimulatedNode& node : scenario.get_nodes()) {
+    if (&node == &controller) continue;
+    if (node.get_name().starts_with("controller")) node.erase_storage();
+    node.start();
+  }
+  scenario.wait_until("an interim home",
+                      [&] { return summarize_health(*scenario.get_map()).interim_count != 0; });
+  const RequestPointer write = scenario.submit(0, kWrite);
+  scenario.run_for(60 * kFailureTimeout);
+  return write;
+}
+
+TEST(Undelete, WaitThatNoPurgeEndsSparesDeletedVolumes) {
+  ClusterOptions options = make_undelete_space_options();
+  options.shard_cache_size = 2 * options.disk_size;
+  const auto script = [](Scenario& scenario) {
+    const Volume dirty_volume = scenario.volume;
+    SimulatedNode& controller = scenario.get_home();
+    const Volume deleted_volume = write_new_volume(scenario, 64);
+    delete_volume(scenario, deleted_volume);
+    scenario.volume = dirty_volume;
+    scenario.write(0);
+    scenario.use_new_volume(WritePolicy::kWriteThrough);
+    const RequestPointer write = submit_write_without_controller(scenario, controller);
+    Scenario::require(!write->is_complete, "a write that waits for the controller");
+    if (is_purged(scenario, deleted_volume)) {
+      throw SimulationFailure("a deleted volume was purged for a write that still waits");
+    }
+    controller.start();
+    scenario.wait_for(write);
+    undelete_volume(scenario, deleted_volume);
+    scenario.read_back(deleted_volume);
+  };
+  run_scenario("pool.purge_only_to_end_restriction", script, options);
+}
+
 // Two nodes of three can hold all the data only without the deleted volume.
 TEST(Undelete, BlockedRebuildPurgesDeletedVolumes) {
   ClusterOptions options = make_undelete_space_options();

@@ -165,6 +165,7 @@ TEST_F(CatalogTest, LateDuplicateOfARequestHasNoEffect) {
   EXPECT_TRUE(is_receipt_expired(get_map(), accepted));
   EXPECT_FALSE(commit([&](MapEditor& editor) { execute_admin_request(editor, accepted); }));
   EXPECT_TRUE(get_map().volume_ids->empty());
+  EXPECT_EQ(get_map().volumes->size(), 1);
 }
 
 TEST_F(CatalogTest, LossIsAcceptedVolumeByVolume) {

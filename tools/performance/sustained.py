@@ -28,6 +28,7 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     parser.add_argument("--workload", default="vireo-sustained")
     parser.add_argument("--controllers", type=int, default=8)
     parser.add_argument("--cache-size", default="256M", help="per controller")
+    parser.add_argument("--pool-nodes", type=int, default=3)
     parser.add_argument("--pool-shards", type=int, default=2, help="per pool node")
     parser.add_argument("--pool-capacity", default="9G", help="per pool node")
     parser.add_argument("--duration", type=int, default=60, help="in seconds")

@@ -93,6 +93,6 @@ Entries were packed to 9.6 bytes, which took 15% of the CPU when most lookups mi
 ## What is left
 
 - Memory is per extent, so sparse data exceeds 100 MiB per TiB written: one block per extent takes about 64 GiB.
-- A relocation rewrites a whole page. With 6% of the index cached, collection halves the write rate. Delta records would write less.
+- A relocation rewrites a whole page. With 6% of the index cached, collection halves the write rate. [Deltas](random-pool-writes.md) now write less.
 - A checkpoint writes all completion records in one step, and a sole replica's digest visits all its extents with tombstones.
 - A file has at most 16 TiB, and so 12 TiB of data. The synthetic 16 TiB share slots. Their rebuild and scrub were not measured.

@@ -20,8 +20,7 @@ Two behaviors of QEMU 7.2 came from reading its source:
 
 - It reads the capacity only when it creates the device. So the agent announces the size after each reconnection, or a resize during its restart would stay invisible.
 - It completes a migration without a server, and the destination then continues at the used index. That is right only if requests finish in order.
-  Finishing in order would put every read behind each flush. The agent instead keeps the ring's event index, which migrates with the guest, at or after every published request.
-  A destination that finds it ahead of its own index refuses the guest.
+  Finishing in order would put every read behind each flush, so the destination [refuses such a guest](#two-losses-after-a-migration).
 
 An agent that restarts while the guest is paused still loses that QEMU for good, which a run under libvirt confirmed. No server can prevent that.
 
@@ -65,3 +64,27 @@ a read saw it, an overlapping write replaced it, and its repetition replaced tha
 An NBD client's repetition does the same, but the NBD initiator reports an error instead of repeating. Applying it only once would need request IDs that outlast a session.
 Excusing those violations in the test failed, because the same cause also shows as other kinds. The initiator now gives a repeated write new data, and records both attempts.
 The same run, with 38 restarts and 829,000 requests, then had no violation.
+
+That repetition replaces no later write: it ends before the guest sees its status, so every write that it replaces was concurrent with it.
+
+## Two losses after a migration
+
+The first version detected a migration without the source's agent by the ring's event index, which followed every published request. An independent test lost data in two ways.
+
+| Trigger | Result |
+|---|---|
+| QEMU 7.2 and Linux. The guest adds a write after the agent's crash, migrates, and overwrites the block six times. The source's agent then starts. | The source's QEMU reconnects and starts its queues, although its guest has left. The block returns to the first write. No agent had taken it, so the event index showed nothing. |
+| A scripted driver without event indices has an unfinished flush and a later, finished write. | The destination repeats the write, with whatever its buffer holds by then. |
+
+| Option | Verdict |
+|---|---|
+| Refuse drivers without event indices | SeaBIOS is one, and the first loss remains. |
+| Finish in order for those drivers | The first loss remains. |
+| Refuse a returning source | Its messages equal those of a guest that still runs there. |
+| Refuse every ring with requests and a new table | QEMU resumes the guest without waiting for the agent, so a normal migration could be refused. |
+| Empty the ring at a stop, mark that in the ring, and refuse requests with a new table and without the mark | Chosen. It needs no event index. |
+
+The mark stays while no agent starts the ring, which leaves [one case](../docs/known-issues.md#a-migration-without-an-agent) open.
+
+The same test found that the guest test's comparison of memory caught a missing dirty log in only 3 of 8 runs: each new `dd` dirtied its buffer itself. A rate limit now keeps one `dd` running throughout the migration.
+One run also failed because that reader was still running at the power-off.

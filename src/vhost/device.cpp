@@ -46,7 +46,8 @@ void DeviceQueue::notify_guest() const {
   if (call_event.is_open()) eventfd_write(call_event.get(), 1);
 }
 
-Result<bool> Device::handle_message(Message& message, const AttachedVolume::Status& volume) {
+Result<bool> Device::handle_message(Message& message, const AttachedVolume::Status& volume,
+                                    bool is_volume_open) {
   Result<void> result;
   switch (message.header.code) {
     case MessageCode::kGetFeatures:
@@ -61,7 +62,7 @@ Result<bool> Device::handle_message(Message& message, const AttachedVolume::Stat
       result = send_number(message, kMaxQueueCount);
       break;
     case MessageCode::kGetRingBase:
-      return stop_queue(message);
+      return stop_queue(message, is_volume_open);
     case MessageCode::kSetLogBase:
       result = set_log(message);
       break;
@@ -224,14 +225,18 @@ Result<void> Device::start_queue(DeviceQueue& queue, uint32_t index) {
       });
 }
 
-// The reply waits for the taken requests: a migration transfers only the index.
-Result<bool> Device::stop_queue(const Message& message) {
+// The reply waits until the ring is empty: a migration transfers only the index, and both its
+// source and its destination could execute a request that stays in the ring.
+Result<bool> Device::stop_queue(const Message& message, bool is_volume_open) {
   const Result<RingState> state = message.decode_payload<RingState>();
   if (!state) return tl::unexpected(state.error());
   return get_queue(state->index).and_then([&](DeviceQueue* queue) -> Result<bool> {
     if (queue->ring) {
-      queue->is_stopping = !queue->ring->is_idle();
-      if (queue->is_stopping) return false;
+      queue->ring->begin_stop();
+      if (!queue->ring->is_idle() || (is_volume_open && queue->ring->has_requests_before_stop())) {
+        return false;
+      }
+      queue->ring->finish_stop();
       queue->base_index = queue->ring->get_available_index();
       queue->ring.reset();
       queue->kick_watch.reset();
@@ -303,7 +308,7 @@ void Device::announce_size(uint64_t volume_size) {
 
 bool Device::can_take_request(const DeviceQueue& queue) const {
   if (!queue.ring || memory_.is_awaiting_log()) return false;
-  if (queue.is_stopping) return queue.ring->has_recovered_chains();
+  if (queue.ring->is_stopping()) return queue.ring->has_requests_before_stop();
   return queue.may_have_requests &&
          (queue.is_enabled || (features_ & kFeatureProtocolFeatures) == 0);
 }

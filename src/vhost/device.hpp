@@ -27,7 +27,6 @@ struct DeviceQueue {
   std::unique_ptr<Registration> kick_watch;
   std::optional<Virtqueue> ring;  // Set while the queue is started.
   bool is_enabled = false;
-  bool is_stopping = false;        // It only finishes the requests that it has taken.
   bool may_have_requests = false;  // Otherwise the guest sends a kick for the next one.
 };
 
@@ -40,7 +39,8 @@ class Device {
 
   // Returns false if the message must be passed again after more requests have finished. After a
   // failure, only the destructor and the const functions may run.
-  Result<bool> handle_message(Message& message, const AttachedVolume::Status& volume);
+  Result<bool> handle_message(Message& message, const AttachedVolume::Status& volume,
+                              bool is_volume_open);
   // Tells the front end if it may not know this size. Call it only while no message is expected.
   void announce_size(uint64_t volume_size);
 
@@ -69,7 +69,7 @@ class Device {
   Result<void> start_queue(DeviceQueue& queue, uint32_t index);
   Result<void> set_inflight_table(const Message& message);
 
-  Result<bool> stop_queue(const Message& message);
+  Result<bool> stop_queue(const Message& message, bool is_volume_open);
   Result<void> set_log(const Message& message);
   Result<void> send_config(const Message& message, uint64_t volume_size);
   Result<void> send_inflight_table(const Message& message) const;

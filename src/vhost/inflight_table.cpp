@@ -28,7 +28,12 @@ Result<FileDescriptor> InflightTable::create_file(const DiskIdentity& disk, uint
   }
   auto file = create_sealed_memory_file("symblock-inflight", compute_file_size(queue_count));
   const InflightHeader header{.disk = disk};
-  if (file && pwrite(file->get(), &header, sizeof header, 0) != sizeof header) {
+  ByteVector bytes(compute_file_size(queue_count));
+  store_value(bytes.data(), header);
+  for (uint16_t index = 0; index < queue_count; ++index) {
+    store_value(&bytes[compute_file_size(index)], kEntryUnstarted);
+  }
+  if (file && pwrite(file->get(), bytes.data(), bytes.size(), 0) != std::ssize(bytes)) {
     return make_file_error("write", "the in-flight table");
   }
   return file;

@@ -28,6 +28,8 @@ inline constexpr InflightEntry kEntryTaken = 1 << 16;
 // The low 16 bits are the request's index in the used ring. It is finished once the ring's own
 // index has passed that.
 inline constexpr InflightEntry kEntryUsed = 2 << 16;
+// The first entry of a queue that no server has started with this table.
+inline constexpr InflightEntry kEntryUnstarted = 4 << 16;
 
 class InflightTable {
  public:

@@ -66,8 +66,12 @@ Result<void> VhostConnection::serve_front_end() {
     const QueueExecutor::Step step = executor_->process_queues();
     if (step == QueueExecutor::Step::kContinue) schedule();
     if (step == QueueExecutor::Step::kNeedsMemory) context_.defer_connection(*this);
-    // It may have been waiting for the requests that were just published.
-    if (transport_->message) result = handle_messages();
+    if (transport_->message) {
+      // It stops a queue, which waits for no rate limit, and may have been waiting for the
+      // requests that were just published.
+      volume_->release_throttled_requests();
+      result = handle_messages();
+    }
   }
   const GuestMemory& memory = transport_->device.get_memory();
   return memory.has_error() ? tl::unexpected(memory.get_error()) : result;
@@ -105,12 +109,11 @@ Result<void> VhostConnection::handle_messages() {
       has_socket_event_ = message.has_value();
       if (!message) return {};
       message_time_ = context_.reactor.get_time();
-      if (message->header.code == MessageCode::kGetRingBase && volume_ != nullptr) {
-        volume_->release_throttled_requests();
-      }
     }
     const Result<bool> is_handled = is_message_blocked().and_then([&](bool is_blocked) {
-      return is_blocked ? false : transport_->device.handle_message(*message, opener_.get_status());
+      return is_blocked ? false
+                        : transport_->device.handle_message(*message, opener_.get_status(),
+                                                            volume_ != nullptr);
     });
     if (!is_handled) {
       return make_error(is_handled.error().code, "message {} failed: {}",

@@ -16,6 +16,12 @@ uint16_t load_ring_field(std::byte* ring, size_t offset) {
   return get_ring_field(ring, offset).load(std::memory_order_acquire);
 }
 
+constexpr size_t kRingFlagsOffset = 0;
+
+size_t get_last_length_offset(uint16_t queue_size) {
+  return get_used_entry_offset(queue_size - 1) + offsetof(vring_used_elem, len);
+}
+
 }  // namespace
 
 Result<void> Virtqueue::map_rings(const RingAddresses& addresses) {
@@ -45,6 +51,12 @@ Result<void> Virtqueue::map_rings(const RingAddresses& addresses) {
 Result<void> Virtqueue::recover_state(uint16_t base_index) {
   used_index_ = load_ring_field(used_ring_, kRingIndexOffset);
   available_index_ = base_index;
+  if (has_foreign_requests() && is_rule_enabled("vhost.refuse_foreign_requests")) {
+    return make_error(EIO,
+                      "the queue has requests that another server may execute, as after a "
+                      "migration without the source's agent; end the source's QEMU, and then "
+                      "restart the guest");
+  }
   if (inflight_entries_ != nullptr && is_rule_enabled("vhost.recover_inflight_requests")) {
     for (uint16_t head = 0; head < size_; ++head) {
       const InflightEntry entry = std::atomic_ref((*inflight_entries_)[head]).load();
@@ -58,18 +70,35 @@ Result<void> Virtqueue::recover_state(uint16_t base_index) {
     available_index_ = used_index_ + unpublished_count_;
   }
   available_end_ = available_index_;
-  if (!has_event_index_ || !is_rule_enabled("vhost.detect_lost_requests")) return {};
-  // QEMU before 10.1 migrates a guest whose server has crashed, without the entries. Requests
-  // finish in any order, so continuing could repeat a finished write, and drop another one.
-  const uint16_t unknown_count =
-      load_ring_field(used_ring_, get_used_entry_offset(size_)) - available_index_;
-  const uint16_t available_count =
-      load_ring_field(available_ring_, kRingIndexOffset) - available_index_;
-  if (unknown_count == 0 || unknown_count > available_count) return {};
-  return make_error(EIO,
-                    "an earlier server has left {} unknown requests unfinished, as in a migration "
-                    "without the source's agent; restart the guest",
-                    unknown_count);
+  const size_t length_offset = get_last_length_offset(size_);
+  if (load_value<uint32_t>(used_ring_ + length_offset) == 0) store_used_field(length_offset, 1);
+  store_used_field(kRingFlagsOffset, 0);
+  return {};
+}
+
+// QEMU migrates a guest even if its server has crashed, and without the in-flight entries. The
+// destination could then repeat a finished write. The source could also reconnect, and execute a
+// write again after later ones. So two marks in the used ring migrate with the guest:
+// - The last element has a length once any server has started the ring, which a driver zeroes.
+// - VRING_USED_F_NO_NOTIFY is set from a stop of the empty ring until its next start.
+bool Virtqueue::has_foreign_requests() const {
+  const bool is_known = inflight_entries_ != nullptr &&
+                        std::atomic_ref(inflight_entries_->front()).load() != kEntryUnstarted;
+  return !is_known && load_value<uint32_t>(used_ring_ + get_last_length_offset(size_)) != 0 &&
+         (load_ring_field(used_ring_, kRingFlagsOffset) & VRING_USED_F_NO_NOTIFY) == 0 &&
+         load_ring_field(available_ring_, kRingIndexOffset) != used_index_;
+}
+
+void Virtqueue::begin_stop() {
+  if (stop_index_) return;
+  stop_index_ = is_rule_enabled("vhost.drain_at_stop")
+                    ? load_ring_field(available_ring_, kRingIndexOffset)
+                    : available_index_;
+}
+
+void Virtqueue::finish_stop() {
+  if (load_ring_field(available_ring_, kRingIndexOffset) != used_index_) return;
+  store_used_field(kRingFlagsOffset, VRING_USED_F_NO_NOTIFY);
 }
 
 std::optional<uint16_t> Virtqueue::find_next_head() {
@@ -180,8 +209,6 @@ bool Virtqueue::publish_used_chains() {
   if (used_heads_.empty() || memory_.has_error()) return false;
   const auto count = static_cast<uint16_t>(used_heads_.size());
   const uint16_t first_index = std::exchange(used_index_, used_index_ + count);
-  // For recover_state, the event index follows every published request.
-  if (has_event_index_) store_used_field(get_used_entry_offset(size_), available_index_);
   store_used_field(kRingIndexOffset, used_index_);
   for (const uint16_t head : used_heads_) store_inflight_entry(head, kEntryFree);
   used_heads_.clear();
@@ -189,7 +216,7 @@ bool Virtqueue::publish_used_chains() {
   // The guest either sees the new index, or its request for an interrupt is seen here.
   std::atomic_thread_fence(std::memory_order_seq_cst);
   if (!has_event_index_) {
-    return (load_ring_field(available_ring_, 0) & VRING_AVAIL_F_NO_INTERRUPT) == 0;
+    return (load_ring_field(available_ring_, kRingFlagsOffset) & VRING_AVAIL_F_NO_INTERRUPT) == 0;
   }
   const uint16_t event_index = load_ring_field(available_ring_, get_available_entry_offset(size_));
   return static_cast<uint16_t>(event_index - first_index) < count;
@@ -200,8 +227,10 @@ void Virtqueue::store_used_field(size_t offset, uint16_t value) {
   log_used_write(offset, sizeof value);
 }
 
+// Only a queue's start precedes the log, and QEMU marks the whole used ring dirty at its stop.
 void Virtqueue::log_used_write(size_t offset, size_t size) {
-  if (used_log_address_) memory_.log_write(*used_log_address_ + offset, size);
+  if (!used_log_address_ || memory_.is_awaiting_log()) return;
+  memory_.log_write(*used_log_address_ + offset, size);
 }
 
 void Virtqueue::store_inflight_entry(uint16_t head, InflightEntry entry) {

@@ -33,8 +33,12 @@ class Virtqueue {
   // failure, only the destructor may run.
   Result<void> map_rings(const RingAddresses& addresses);
   // Finds the requests that an earlier connection has left unfinished. Without in-flight entries,
-  // it continues at `base_index` of the available ring. Fails if they are unknown.
+  // it continues at `base_index` of the available ring. Fails if they are another server's.
   Result<void> recover_state(uint16_t base_index);
+  // From the first call on, only the requests that are available by then remain to be taken.
+  void begin_stop();
+  // Lets a migration's destination continue, if the ring is empty. The last call.
+  void finish_stop();
 
   // Call it as early as possible before read_next_chain.
   void prefetch_available_ring() const { __builtin_prefetch(available_ring_); }
@@ -49,10 +53,16 @@ class Virtqueue {
   bool publish_used_chains();
 
   [[nodiscard]] bool has_recovered_chains() const { return !recovered_heads_.empty(); }
+  [[nodiscard]] bool is_stopping() const { return stop_index_.has_value(); }
+  // Requires is_stopping.
+  [[nodiscard]] bool has_requests_before_stop() const {
+    return has_recovered_chains() || available_index_ != stop_index_;
+  }
   [[nodiscard]] bool is_idle() const { return unpublished_count_ == 0; }
   [[nodiscard]] uint16_t get_available_index() const { return available_index_; }
 
  private:
+  [[nodiscard]] bool has_foreign_requests() const;
   std::optional<uint16_t> find_next_head();
   void prefetch_chains() const;
   void read_descriptors(DescriptorChain& chain);
@@ -69,9 +79,10 @@ class Virtqueue {
   std::byte* used_ring_ = nullptr;
   std::optional<uint64_t> used_log_address_;
 
-  uint16_t available_index_ = 0;  // Of the next entry to take.
-  uint16_t available_end_ = 0;    // The ring's index when it was last read.
-  uint16_t used_index_ = 0;       // As published.
+  uint16_t available_index_ = 0;        // Of the next entry to take.
+  uint16_t available_end_ = 0;          // The ring's index when it was last read.
+  uint16_t used_index_ = 0;             // As published.
+  std::optional<uint16_t> stop_index_;  // Of the first entry that a stop leaves in the ring.
   // The recovered and the taken requests, until they are published. At most size_.
   uint32_t unpublished_count_ = 0;
   std::vector<uint16_t> recovered_heads_;  // Not taken yet.

@@ -9,6 +9,8 @@ import urllib.parse
 import zlib
 from pathlib import Path
 
+import pytest
+
 from harness import wait_until
 from host_agent import run_agent
 from linux_guest import check_file_system, create_file_system, make_qemu_command
@@ -176,6 +178,9 @@ def test_guest_boots_from_vhost_user_and_keeps_its_data(cluster, scratch_directo
         journal_offset = int(run_tool("debugfs", "-R", "bmap <8> 1", image_path)) * BLOCK_SIZE
         cluster.destroy_nodes(cluster.locate_offset("guest", journal_offset)["home"])
         source.wait_for_rounds()
+        # The guest's reader then keeps one buffer throughout the migration, and always has a
+        # request that finishes only when the queue stops.
+        cluster.run_command("volume", "set", "boot", "--max-iops", 10)
         cluster.run_command("volume", "resize", "guest", "--size", "65M")
         wait_for_size(source, 65 * MIB)
 
@@ -212,3 +217,19 @@ def test_guest_boots_from_vhost_user_and_keeps_its_data(cluster, scratch_directo
         wait_until(lambda: json.loads(cluster.run_command(
             "host", "delete", "target", "--json", expected_status=None).stdout).get("marks") == [],
             "the end of the target's attachments")
+
+
+@pytest.mark.xfail(reason="QEMU before 9.1 ignores a disconnection while its guest is paused",
+                   strict=False, raises=TimeoutError)
+def test_paused_guest_reconnects_after_an_agent_restart(cluster, scratch_directory):
+    for name in ("guest", "boot"):
+        cluster.create_volume(name, MIB)
+    with start_vhost_guest(["qemu-system-x86_64", "-S", "-nodefaults", "-display", "none"],
+                           cluster.get_node("agent").vhost_user_directory,
+                           scratch_directory / "console.log") as (_, execute):
+        cluster.kill_nodes("agent")
+        execute("cont")
+        cluster.start_node("agent")
+        maps_path = Path(f"/proc/{cluster.find_process('agent').pid}/maps")
+        wait_until(lambda: "symblock-inflight" in maps_path.read_text(),
+                   "the firmware's start of a queue", 5)

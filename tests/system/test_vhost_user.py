@@ -203,6 +203,56 @@ def test_write_in_a_paused_agent_replaces_no_later_one(cluster, directory):
     assert FrontEnd(directory, "disk").start_queue().read(0, BLOCK_SIZE) == NEW_BLOCK
 
 
+def migrate_guest(source, directory):
+    """Returns a front end with a copy of the memory, and without the in-flight table."""
+    destination = FrontEnd(directory, source.volume_name)
+    destination.memory[:] = source.memory[:]
+    destination.request_count = source.request_count
+    return destination
+
+
+@pytest.mark.parametrize("is_source_stopped", [True, False])
+def test_only_one_side_of_a_migration_executes_a_write(cluster, directory, tmp_path,
+                                                       is_source_stopped):
+    """QEMU starts its queues when it reconnects, even after it has migrated its guest."""
+    config_path = cluster.create_host("destination", "disk")
+    source = FrontEnd(directory, "disk").start_queue()
+    assert source.execute(vhost.FLUSH) == vhost.STATUS_OK
+    with cluster.pause_node("agent"):
+        head = source.add_request(vhost.WRITE, 0, OLD_BLOCK)
+        if is_source_stopped:
+            source.send(vhost.GET_VRING_BASE, bytes(8))
+        else:
+            source.socket.close()
+    if is_source_stopped:
+        source.receive_reply()
+        assert head in source.list_used_heads()
+    with run_agent(config_path, "--vhost-user-dir", tmp_path / "sockets"):
+        destination = migrate_guest(source, tmp_path / "sockets")
+        new_head = destination.add_request(vhost.WRITE, 0, NEW_BLOCK)
+        if is_source_stopped:
+            assert destination.start_queue().wait_for_status(new_head) == vhost.STATUS_OK
+        else:
+            with pytest.raises(ConnectionError):
+                destination.start_queue()
+            wait_until(lambda: "end the source's QEMU" in read_agent_log(config_path),
+                       "the refusal")
+    source.socket.close()
+    source.connect()
+    assert source.start_queue().wait_for_status(head) == vhost.STATUS_OK
+    assert source.read(0, BLOCK_SIZE) == (NEW_BLOCK if is_source_stopped else OLD_BLOCK)
+
+
+@pytest.mark.xfail(reason="the mark of a stopped ring stays until an agent starts the ring",
+                   strict=True, raises=pytest.fail.Exception)
+def test_guest_that_resumed_and_migrated_without_an_agent_is_refused(directory):
+    source = FrontEnd(directory, "disk").start_queue()
+    source.stop_and_close()
+    source.add_request(vhost.WRITE, 0, OLD_BLOCK)
+    with pytest.raises(ConnectionError):
+        migrate_guest(source, directory).start_queue()
+
+
 def test_fenced_host_cannot_write(cluster, directory, tmp_path):
     config_path = cluster.create_host("db-1", "disk")
     with run_agent(config_path, "--vhost-user-dir", tmp_path / "sockets"):

@@ -66,10 +66,26 @@ class VhostConnectionTest : public testing::Test {
   }
 
   // The destination gets the guest's memory, and a new in-flight table.
-  void migrate_after_a_crash() {
-    interrupt_writes(kEventIndexFeature);
-    for (uint16_t slot = 0; slot < 3; ++slot) store_inflight_entry(slot, kEntryFree);
-    reconnect(kEventIndexFeature);
+  void connect_destination(uint64_t features = 0) {
+    for (uint16_t slot = 0; slot < ScriptedGuest::kSlotCount; ++slot) {
+      store_inflight_entry(slot, slot == 0 ? kEntryUnstarted : kEntryFree);
+    }
+    reconnect(features);
+  }
+
+  void send_stop() const {
+    ASSERT_TRUE(socket->send_message(MessageCode::kGetRingBase, 0, get_value_bytes(RingState{})));
+  }
+
+  // The last of three writes has no memory yet when the stop arrives.
+  void stop_with_untaken_write() {
+    reconnect();
+    agent.cluster.choose_status = fake::hold_request;
+    for (uint16_t slot = 0; slot < 3; ++slot) add_write(slot, 128 << 10);
+    send_stop();
+    agent.settle();
+    agent.cluster.answer_all();
+    ASSERT_TRUE(agent.world.run_until([&] { return socket->receive_message()->has_value(); }));
   }
 
   SimulatedAgent agent{{.max_connection_bytes = 256 << 10}};
@@ -92,15 +108,43 @@ TEST_F(VhostConnectionTest, WithoutRecoveryAReconnectionLosesARequest) {
 }
 
 TEST_F(VhostConnectionTest, GuestThatWasMigratedAfterACrashIsRefused) {
-  migrate_after_a_crash();
-  EXPECT_TRUE(socket->is_closed_by_peer());
-  EXPECT_THAT(guest.list_used_slots(), ElementsAre(1));
+  interrupt_writes();
+  for (const uint64_t features : {uint64_t{0}, kEventIndexFeature}) {
+    connect_destination(features);
+    EXPECT_TRUE(socket->is_closed_by_peer());
+    EXPECT_THAT(guest.list_used_slots(), ElementsAre(1));
+  }
 }
 
-TEST_F(VhostConnectionTest, WithoutTheDetectionAMigrationAfterACrashRepeatsAFinishedWrite) {
-  test_hooks.disabled_rule = "vhost.detect_lost_requests";
-  migrate_after_a_crash();
+TEST_F(VhostConnectionTest, WithoutTheRefusalAMigrationAfterACrashRepeatsAFinishedWrite) {
+  test_hooks.disabled_rule = "vhost.refuse_foreign_requests";
+  interrupt_writes();
+  connect_destination();
   EXPECT_THAT(guest.list_used_slots(), ElementsAre(1, 1, 2));
+}
+
+TEST_F(VhostConnectionTest, MigratedWriteThatTheSourceCanStillExecuteIsRefused) {
+  reconnect(kEventIndexFeature);
+  socket.reset();
+  agent.settle();
+  add_write(0);
+  connect_destination(kEventIndexFeature);
+  EXPECT_TRUE(socket->is_closed_by_peer());
+  EXPECT_THAT(guest.list_used_slots(), IsEmpty());
+}
+
+TEST_F(VhostConnectionTest, StopEmptiesTheRingAndAdmitsADestination) {
+  stop_with_untaken_write();
+  EXPECT_THAT(guest.list_used_slots(), UnorderedElementsAre(0, 1, 2));
+  add_write(3);  // The guest can resume before the destination's agent has started the queue.
+  connect_destination();
+  EXPECT_THAT(guest.list_used_slots(), UnorderedElementsAre(0, 1, 2, 3));
+}
+
+TEST_F(VhostConnectionTest, WithoutDrainingAStopLeavesAWriteInTheRing) {
+  test_hooks.disabled_rule = "vhost.drain_at_stop";
+  stop_with_untaken_write();
+  EXPECT_THAT(guest.list_used_slots(), UnorderedElementsAre(0, 1));
 }
 
 TEST_F(VhostConnectionTest, CrashAroundAPublicationRepeatsOnlyTheUnpublishedRequest) {
@@ -154,11 +198,11 @@ TEST_F(VhostConnectionTest, RepeatedWriteHasTheDataOfItsStart) {
             fake::make_pattern(kBlockSize, 0));
 }
 
-TEST_F(VhostConnectionTest, StopWaitsForTakenRequestsAndTakesNoOthers) {
+TEST_F(VhostConnectionTest, StopWaitsForEarlierRequestsAndTakesNoLaterOnes) {
   reconnect();
   agent.cluster.choose_status = fake::hold_request;
   add_write(0);
-  ASSERT_TRUE(socket->send_message(MessageCode::kGetRingBase, 0, get_value_bytes(RingState{})));
+  send_stop();
   agent.settle();
   add_write(1);
   EXPECT_FALSE(socket->receive_message().value());
@@ -176,10 +220,11 @@ TEST_F(VhostConnectionTest, StopDoesNotWaitForARateLimit) {
   reconnect();
   add_write(0);
   EXPECT_THAT(guest.list_used_slots(), IsEmpty());
-  ASSERT_TRUE(socket->send_message(MessageCode::kGetRingBase, 0, get_value_bytes(RingState{})));
+  guest.add_request(1, VIRTIO_BLK_T_OUT, 0, kBlockSize);
+  send_stop();
   agent.settle();
   EXPECT_TRUE(socket->receive_message().value());
-  EXPECT_THAT(guest.list_used_slots(), ElementsAre(0));
+  EXPECT_THAT(guest.list_used_slots(), UnorderedElementsAre(0, 1));
 }
 
 TEST_F(VhostConnectionTest, RequestsBeyondTheMemoryLimitStayInTheRing) {

@@ -88,3 +88,6 @@ The mark stays while no agent starts the ring, which leaves [one case](../docs/k
 
 The same test found that the guest test's comparison of memory caught a missing dirty log in only 3 of 8 runs: each new `dd` dirtied its buffer itself. A rate limit now keeps one `dd` running throughout the migration.
 One run also failed because that reader was still running at the power-off.
+Without symblock, it confirmed QEMU's bug: 7 of 8 migrations differed with the aligned size, and 0 of 8 with the unaligned one.
+
+The history had recorded a repeated write's first attempt as unanswered, which allows it to take effect at any later time, and so hid the very loss that the check is for. That attempt now ends with the acknowledgement of its repetition.

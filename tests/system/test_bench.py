@@ -94,8 +94,7 @@ def test_vhost_user_history_has_no_error_through_crashes(cluster, scratch_direct
                   "--history", history_path,
                   "--vhost-user-dir", cluster.get_node("agent").vhost_user_directory], crash_nodes)
     assert (report["io_errors"], report["wrong_answers"]) == (0, 0)
-    # The first attempt of a repeated write has no response.
-    check = cluster.run_query("bench", "--check-history", history_path, "--allow-errors")
+    check = cluster.run_query("bench", "--check-history", history_path)
     assert check["violations"] == []
     assert check["operations"] > report["count"] > 0
 

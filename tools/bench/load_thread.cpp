@@ -159,9 +159,8 @@ void LoadThread::generate_write(Request& request) {
 
 void LoadThread::renew_write(BlockRequest& block_request) {
   auto& request = static_cast<Request&>(block_request);
-  runs_.clear();
   if (history_writer_ != nullptr) {
-    record_operation(request, history::Outcome::kUnknown, 0, history::kNever);
+    request.earlier_attempts.emplace_back(request.write_id, request.invocation_time);
   }
   request.invocation_time = read_clock();
   generate_write(request);
@@ -227,7 +226,7 @@ void LoadThread::verify_read(const Request& request) {
   }
 }
 
-void LoadThread::record_operation(const Request& request, history::Outcome outcome, int error,
+void LoadThread::record_operation(Request& request, history::Outcome outcome, int error,
                                   history::EventTime response_time) {
   // A flush matters only at an accepted loss, which this history cannot record.
   if (request.type == RequestType::kFlush) return;
@@ -244,6 +243,21 @@ void LoadThread::record_operation(const Request& request, history::Outcome outco
                                              .invocation_time = request.invocation_time.count(),
                                              .response_time = response_time};
   history::encode_operation(operation, runs_, history_buffer_);
+  // An earlier attempt must not take effect after the last one's acknowledgement. So each has a
+  // session of its own, which closes then.
+  for (const auto& [write_id, invocation_time] : std::exchange(request.earlier_attempts, {})) {
+    history::RecordedOperation attempt = operation;
+    attempt.outcome = history::Outcome::kUnknown;
+    attempt.session_id = attempt.write_id = write_id;
+    attempt.invocation_time = invocation_time.count();
+    history::encode_operation(attempt, {}, history_buffer_);
+    history::encode_operation({.kind = history::OperationKind::kCloseSession,
+                               .outcome = outcome,
+                               .session_id = write_id,
+                               .invocation_time = operation.invocation_time,
+                               .response_time = response_time},
+                              {}, history_buffer_);
+  }
   if (history_buffer_.size() < kHistoryBufferSize) return;
   history_writer_->append(history_buffer_);
   history_buffer_.clear();
@@ -252,7 +266,7 @@ void LoadThread::record_operation(const Request& request, history::Outcome outco
 void LoadThread::finish_history() {
   if (history_writer_ == nullptr) return;
   runs_.clear();
-  for (const Request& request : requests_) {
+  for (Request& request : requests_) {
     if (request.is_in_flight) {
       record_operation(request, history::Outcome::kUnknown, 0, history::kNever);
     }

@@ -64,6 +64,7 @@ class LoadThread final : private LoadHandler {
     bool is_in_flight = false;
     ByteVector storage;
     std::vector<uint64_t> floors;
+    std::vector<std::pair<history::WriteId, Timestamp>> earlier_attempts;  // With invocation times.
   };
 
   void renew_write(BlockRequest& block_request) override;
@@ -72,7 +73,7 @@ class LoadThread final : private LoadHandler {
   void finish_request(Request& request, history::Outcome outcome, int error);
   void record_latency(const Request& request, Timestamp now);
   void verify_read(const Request& request);
-  void record_operation(const Request& request, history::Outcome outcome, int error,
+  void record_operation(Request& request, history::Outcome outcome, int error,
                         history::EventTime response_time);
   void add_problem(std::string description);
 

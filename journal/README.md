@@ -156,6 +156,7 @@
 - [Two partners per shard](partner-ring.md)
 - [A balancer that moves only what pays](quiet-balancer.md)
 - [What the slowest requests of a takeover wait for](short-takeover.md)
+- [The backlog of a takeover](takeover-backlog.md)
 - [Slice copies by list, on other threads](slice-copies.md)
 - [Placing homes and mirrors](slice-placement.md)
 - [A takeover stalled writes at the dirty block limit](takeover-at-dirty-limit.md)

@@ -4,8 +4,10 @@
 
 #include "balancer/move_planner.hpp"
 #include "balancer/resize_planner.hpp"
+#include "balancer/swap_flow.hpp"
 #include "map/drain_transitions.hpp"
 #include "map/move_transitions.hpp"
+#include "map/slice_transitions.hpp"
 
 namespace symblock {
 namespace {
@@ -28,6 +30,27 @@ void move_clean_homes(SliceLayout& layout) {
       layout.set_home(key, target.id);
     }
   }
+}
+
+std::vector<Decision> swap_after_takeover(SliceLayout& layout, const LoadModel& model) {
+  MapEditor& editor = layout.get_editor();
+  if (editor.get_map().settings.is_balancer_paused) return {};
+  LoadTable table(layout, model);
+  std::vector<Decision> decisions;
+  for (const MovableSlice* slice : select_even_swaps(table)) {
+    const auto [home, mirror] = slice->shards;
+    SYMBLOCK_CHECK(swap_home_and_mirror(editor, slice->first_key));
+    Decision& decision = decisions.emplace_back();
+    decision.kind = DecisionKind::kSwap;
+    decision.reason = DecisionReason::kOperations;
+    decision.first_key = slice->first_key;
+    decision.source = table.get_placement({home, mirror});
+    decision.target = table.get_placement({mirror, home});
+    decision.operations = slice->operations;
+    decision.shard = decision.source.home;
+    decision.share = static_cast<float>(1 + table.get_shard(home).excess[kOperations]);
+  }
+  return decisions;
 }
 
 std::vector<Decision> balance_slices(SliceLayout& layout, const LoadModel* model,

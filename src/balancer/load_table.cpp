@@ -182,7 +182,10 @@ void LoadTable::add_slices(const LoadModel& model, const Load& idle_load, const 
     if (is_awaiting_split(slice, estimate, model, is_repairing_)) {
       shards_[home].is_awaiting_split = shards_[mirror].is_awaiting_split = true;
     }
-    if (!slice.mirror) continue;
+    if (!slice.mirror) {
+      shards_[home].unmirrored_load += home_load[kOperations] + home_load[kWork];
+      continue;
+    }
     if (!slice.syncing && !slice.target) {
       slices_.push_back(entry);
     } else {

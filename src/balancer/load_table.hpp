@@ -28,9 +28,10 @@ struct ShardPair {
 };
 
 struct ShardLoad {
-  LoadVector excess{};     // The load minus the shard's share, which is 0 if it is draining.
-  LoadVector deviation{};  // The standard deviation of the estimate.
-  double key_share = 0;    // The keys of its homes and mirrors, over the mean.
+  LoadVector excess{};         // The load minus the shard's share, which is 0 if it is draining.
+  LoadVector deviation{};      // The standard deviation of the estimate.
+  double key_share = 0;        // The keys of its homes and mirrors, over the mean.
+  double unmirrored_load = 0;  // The operations plus the work of its homes that await a mirror.
   size_t controller_index = 0;
   uint32_t move_count = 0;  // Those in progress that involve the shard, and those of this plan.
   bool is_draining = false;

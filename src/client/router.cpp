@@ -309,7 +309,7 @@ void Router::release_attempt(Attempt& attempt) {
 }
 
 bool Router::handle_message(Channel& channel, const Message& message) {
-  if (message.type == MessageType::kWriteChallenge) return handle_challenge(channel, message.body);
+  if (message.type == MessageType::kWriteChallenge) return handle_challenge(channel, message);
   ByteSpan payload = message.body;
   const auto reply = consume_value<IoReply>(payload);
   if (message.type != MessageType::kIoReply || !reply) return false;

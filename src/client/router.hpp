@@ -120,6 +120,7 @@ class Router final : private MessageHandler {
     Flow* flow = nullptr;
     uint32_t cost = 0;
     uint32_t next_free_index = 0;
+    bool is_challenge_datagram = false;  // Of its newest challenge.
   };
 
   // The data path: router.cpp.
@@ -144,7 +145,7 @@ class Router final : private MessageHandler {
 
   // router_challenges.cpp.
   [[nodiscard]] const Attempt* find_attempt(uint64_t tag) const;
-  bool handle_challenge(Channel& channel, ByteSpan body);
+  bool handle_challenge(Channel& channel, const Message& message);
   // Sets the fields of `header` that describe the operation's writer.
   void add_evidence(const ClientOperation& operation, IoRequest& header);
 

@@ -48,14 +48,16 @@ const ClientOperation* Router::find_operation(uint64_t tag) const {
   return attempt != nullptr ? attempt->operation : nullptr;
 }
 
-bool Router::handle_challenge(Channel& channel, ByteSpan body) {
+bool Router::handle_challenge(Channel& channel, const Message& message) {
+  ByteSpan body = message.body;
   const auto challenge = consume_value<WriteChallenge>(body);
   if (!challenge) return false;
   // The reply may have overtaken it as a datagram.
   const Attempt* attempt = find_attempt(challenge->tag);
   if (attempt == nullptr || attempt->link->find_channel() != &channel) return true;
   record_probe("client.write_challenged");
-  attempt->link->record_progress(tick_);
+  if (!message.is_datagram) attempt->link->record_progress(tick_);
+  attempts_[static_cast<uint32_t>(challenge->tag)].is_challenge_datagram = message.is_datagram;
   const ClientOperation* operation = attempt->operation;
   if (operation != nullptr) shard_times_.set_time(operation->home, challenge->time);
   Writer* writer = operation != nullptr ? operation->request->writer : nullptr;
@@ -78,8 +80,11 @@ void Router::answer_challenge(const WriteChallenge& challenge, bool is_writer_ru
   const Attempt* attempt = find_attempt(challenge.tag);
   Channel* channel = attempt != nullptr ? attempt->link->find_channel() : nullptr;
   if (channel == nullptr) return;
-  channel->send_confirmation(
-      {challenge, is_writer_running && attempt->operation != nullptr ? 1U : 0U});
+  const WriteConfirmation confirmation{
+      challenge, is_writer_running && attempt->operation != nullptr ? 1U : 0U};
+  // After the loss of either datagram, the home repeats its challenge on the connection.
+  if (attempt->is_challenge_datagram && channel->try_send_datagram(confirmation)) return;
+  channel->send(MessageType::kWriteConfirmation, confirmation);
 }
 
 // A silent client's write would otherwise delay others by ever longer timeouts.

@@ -126,6 +126,8 @@ class ControlLoop::Implementation final : private MessageHandler {
         context_.get_running_time() < next_save_time_) {
       return;
     }
+    // Encoding the whole map would take CPU time from the takeover.
+    if (maintainer_.has_takeover_within(context_.options.map_save_interval)) return;
     saved_version_ = version;
     next_save_time_ = context_.get_running_time() + context_.options.map_save_interval;
     context_.hooks.save_map(context_.get_map());

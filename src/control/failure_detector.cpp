@@ -238,6 +238,17 @@ FailureDetector::Observations FailureDetector::count_observations(NodeId node) c
   return observations;
 }
 
+bool FailureDetector::are_neighbors(NodeId first, NodeId second) const {
+  const auto distance = static_cast<size_t>(
+      std::abs(std::ranges::find(ring_, first) - std::ranges::find(ring_, second)));
+  return std::min(distance, ring_.size() + 1 - distance) <= get_side_count();
+}
+
+bool FailureDetector::has_exited(NodeId node) const {
+  const auto position = peers_.find(node);
+  return position != peers_.end() && position->second.is_refused;
+}
+
 bool FailureDetector::is_observer(NodeId node) const {
   return !has_live_neighbor_ || std::ranges::count(neighbors_, node) != 0;
 }

@@ -53,6 +53,9 @@ class FailureDetector {
   // Returns whether a shard of this node is waiting too long for `node`.
   [[nodiscard]] bool is_awaited(NodeId node) const;
   [[nodiscard]] const std::vector<NodeId>& get_neighbors() const { return neighbors_; }
+  // Returns whether two other nodes monitor each other.
+  [[nodiscard]] bool are_neighbors(NodeId first, NodeId second) const;
+  [[nodiscard]] bool has_exited(NodeId node) const;
   // Returns whether `node` is asked to observe the suspects.
   [[nodiscard]] bool is_observer(NodeId node) const;
   [[nodiscard]] std::vector<NodeId> list_monitored_nodes() const;

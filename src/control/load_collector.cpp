@@ -100,8 +100,11 @@ void LoadCollector::handle_tick() {
 }
 
 const LoadModel* LoadCollector::find_model() const {
-  return model_ && model_->get_round_count() >= kMinRoundCount && context_.is_planner() ? &*model_
-                                                                                        : nullptr;
+  return context_.is_planner() ? find_takeover_model() : nullptr;
+}
+
+const LoadModel* LoadCollector::find_takeover_model() const {
+  return model_ && model_->get_round_count() >= kMinRoundCount ? &*model_ : nullptr;
 }
 
 void LoadCollector::add_round(std::vector<NodeMetrics> metrics) {

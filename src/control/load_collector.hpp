@@ -21,6 +21,8 @@ class LoadCollector {
   void handle_tick();
   // Returns null unless this node is the planner and has collected enough rounds.
   [[nodiscard]] const LoadModel* find_model() const;
+  // Likewise, but the planner's successor has one too.
+  [[nodiscard]] const LoadModel* find_takeover_model() const;
   // `decisions` are those of map version `version`.
   void record_decisions(std::span<const Decision> decisions, MapVersion version);
 

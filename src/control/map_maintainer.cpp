@@ -49,10 +49,11 @@ void MapMaintainer::handle_map(const ClusterMap* previous) {
     has_takeover |=
         node.role == NodeRole::kController && !node.is_up && known != nullptr && known->is_up;
   }
+  if (has_takeover) takeover_time_ = map_time_;
   if (!context_.is_planner()) {
     renewal_times_.clear();
   } else if (has_takeover) {
-    // The failed controller's partners are overloaded until swaps pass their load on.
+    // The eviction's proposer may have had no load model for its swaps.
     has_unplanned_takeover_ = true;
     if (!is_proposing_) propose_maintenance(Urgency::kImmediate);
   }
@@ -95,12 +96,16 @@ Result<void> MapMaintainer::maintain_map(MapEditor& editor) {
   had_unplanned_takeover_ = has_unplanned_takeover_;
   const uint64_t edit_count = editor.get_edit_count();
   planned_round_count_ = get_load_round_count();
-  decisions_ = plan_placement(editor, context_.options,
-                              {.has_recent_admission = had_recent_admission_,
-                               .should_balance = true,
-                               .load_model = loads_.find_model(),
-                               .previous_decisions = decisions_,
-                               .is_after_takeover = had_unplanned_takeover_});
+  const bool is_takeover_recent =
+      has_takeover_within(context_.options.planner.balancer.round_interval);
+  decisions_ =
+      plan_placement(editor, context_.options,
+                     {.has_recent_admission = had_recent_admission_,
+                      .should_balance = true,
+                      .load_model = loads_.find_model(),
+                      .previous_decisions = decisions_,
+                      .is_after_takeover = had_unplanned_takeover_ && !had_recent_admission_,
+                      .is_takeover_recent = is_takeover_recent});
   if (context_.is_planner()) close_expired_sessions(editor);
   const bool is_map_old =
       context_.get_running_time() - map_time_ >= context_.options.max_map_age / 2;
@@ -110,10 +115,24 @@ Result<void> MapMaintainer::maintain_map(MapEditor& editor) {
   return {};
 }
 
-void MapMaintainer::repair_placement(MapEditor& editor, bool should_plan_pool) const {
-  // Recovering homes are left to the planner, which knows whether to wait for more reports.
-  plan_placement(editor, context_.options,
-                 {.has_recent_admission = true, .should_plan_pool = should_plan_pool});
+// Recovering homes are left to the planner, which knows whether to wait for more reports.
+void MapMaintainer::repair_placement(MapEditor& editor) const {
+  plan_placement(editor, context_.options, {.has_recent_admission = true});
+}
+
+void MapMaintainer::plan_takeover(MapEditor& editor, bool has_controller, bool has_pool_node) {
+  takeover_decisions_ =
+      plan_placement(editor, context_.options,
+                     {.has_recent_admission = true,
+                      .load_model = loads_.find_takeover_model(),
+                      .should_plan_pool = has_pool_node,
+                      .is_after_takeover = has_controller && !has_recent_admission() &&
+                                           is_rule_enabled("control.swap_in_eviction")});
+}
+
+void MapMaintainer::record_takeover() {
+  loads_.record_decisions(std::exchange(takeover_decisions_, {}),
+                          context_.proposer.get_committed_version());
 }
 
 void MapMaintainer::renew_sessions(std::vector<SessionId> ids) {

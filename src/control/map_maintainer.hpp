@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <span>
 
 #include "control/control_context.hpp"
@@ -15,11 +16,19 @@ class MapMaintainer {
 
   void handle_tick();
   void handle_map(const ClusterMap* previous);
+  // Whether a controller was evicted less than `period` ago.
+  [[nodiscard]] bool has_takeover_within(Duration period) const {
+    return takeover_time_ && context_.get_running_time() - *takeover_time_ < period;
+  }
   // Forwards the renewal unless this node is the planner.
   void renew_sessions(std::vector<SessionId> ids);
 
   // Adds to an eviction the new homes and syncing copies that it makes necessary.
-  void repair_placement(MapEditor& editor, bool should_plan_pool = true) const;
+  void repair_placement(MapEditor& editor) const;
+  // Likewise for failed nodes. With a load model, it also swaps load off a controller's partners.
+  void plan_takeover(MapEditor& editor, bool has_controller, bool has_pool_node);
+  // The version with the newest plan_takeover has committed.
+  void record_takeover();
 
  private:
   [[nodiscard]] bool has_recent_admission() const;
@@ -33,6 +42,7 @@ class MapMaintainer {
   Timestamp admission_time_{};  // Of any node, as seen here.
   Timestamp map_time_{};
   Timestamp planning_time_{};
+  std::optional<Timestamp> takeover_time_;
   bool is_proposing_ = false;
   bool has_unplanned_takeover_ = false;  // Until a plan that has seen it is finished.
   // The inputs of the newest plan.
@@ -41,6 +51,7 @@ class MapMaintainer {
   bool had_unplanned_takeover_ = false;
   uint32_t planned_round_count_ = 0;
   std::vector<Decision> decisions_;               // Of the newest plan.
+  std::vector<Decision> takeover_decisions_;      // Of the newest plan_takeover.
   std::map<SessionId, Timestamp> renewal_times_;  // Only on the planner.
 };
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 
 #include "base/test_hooks.hpp"
@@ -14,7 +15,8 @@ namespace symblock {
 namespace {
 
 constexpr size_t kMinLargeEvictionNodeCount = 5;
-constexpr int kMaxDeferralPeriod = 3;               // In failure timeouts.
+constexpr int kMaxDeferralPeriod = 3;  // In failure timeouts.
+constexpr int kPlannerTickCount = 10;  // How long other nodes leave an eviction to the planner.
 constexpr uint64_t kMinCongestionBytes = 16 << 10;  // Per notice.
 
 bool can_evict(const ClusterMap& map, const Eviction& eviction) {
@@ -234,15 +236,47 @@ std::vector<Eviction> PeerMonitor::list_evictions() const {
   return evictions;
 }
 
+// The planner and its successor can add swaps to the eviction. They learn of an exit as early as
+// this node if they monitor the controller.
+bool PeerMonitor::should_await_planner(std::span<const Eviction> evictions) {
+  const ClusterMap& map = *context_.get_map();
+  const NodeId failed_id = evictions.front().node;
+  if (evictions.size() != 1 || !detector_.has_exited(failed_id) ||
+      map.find_node(failed_id)->role != NodeRole::kController) {
+    return false;
+  }
+  const NodeId self = context_.get_admitted_id(map);
+  const NodeId planner_id = context_.get_planner_id();
+  const std::array planner_ids{planner_id, context_.get_planner_id(planner_id)};
+  const auto proposer = std::ranges::find_if(planner_ids, [&](NodeId id) {
+    return id == self || (id != 0 && id != failed_id && detector_.are_neighbors(id, failed_id));
+  });
+  if (proposer == planner_ids.end() || *proposer == self ||
+      !is_rule_enabled("control.await_planner")) {
+    return false;
+  }
+  const Timestamp now = context_.get_running_time();
+  if (!planner_deadline_)
+    planner_deadline_ = now + kPlannerTickCount * context_.options.tick_interval;
+  return now < *planner_deadline_;
+}
+
 void PeerMonitor::propose_evictions() {
   const auto is_applicable = [&](const Eviction& eviction) {
     return can_evict(*context_.get_map(), eviction);
   };
-  if (is_proposing_ || std::ranges::none_of(list_evictions(), is_applicable)) return;
+  if (is_proposing_) return;
+  const std::vector<Eviction> evictions = list_evictions();
+  if (std::ranges::none_of(evictions, is_applicable)) {
+    planner_deadline_.reset();
+    return;
+  }
+  if (should_await_planner(evictions)) return;
   is_proposing_ = true;
   const auto log_evictions = [this](const Result<void>& result) {
     is_proposing_ = false;
     if (!result) return;
+    maintainer_.record_takeover();
     for (const Eviction& eviction : proposed_evictions_) {
       record_probe(eviction.unreachable_peer == 0 ? "control.eviction" : "control.link_eviction");
       const Node* node = context_.get_map()->find_node(eviction.node);
@@ -270,7 +304,8 @@ Result<void> PeerMonitor::evict_failed_nodes(MapEditor& editor) {
   const auto is_pool_node = [&](const Eviction& eviction) {
     return editor.get_map().find_node(eviction.node)->role == NodeRole::kPool;
   };
-  maintainer_.repair_placement(editor, std::ranges::any_of(proposed_evictions_, is_pool_node));
+  maintainer_.plan_takeover(editor, !std::ranges::all_of(proposed_evictions_, is_pool_node),
+                            std::ranges::any_of(proposed_evictions_, is_pool_node));
   return {};
 }
 

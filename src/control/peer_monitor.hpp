@@ -41,6 +41,7 @@ class PeerMonitor {
   void send_heartbeat(NodeId node, const Heartbeat& heartbeat);
   void defer_batches_to_eviction(size_t suspect_count);
   [[nodiscard]] std::vector<Eviction> list_evictions() const;
+  bool should_await_planner(std::span<const Eviction> evictions);
   void propose_evictions();
   Result<void> evict_failed_nodes(MapEditor& editor);
 
@@ -59,6 +60,7 @@ class PeerMonitor {
   // The current or last period in which many nodes were suspects.
   Timestamp first_deferral_time_{};
   Timestamp last_deferral_time_{};
+  std::optional<Timestamp> planner_deadline_;  // Set while an eviction is due.
   bool is_proposing_ = false;
   std::vector<Eviction> proposed_evictions_;
 };

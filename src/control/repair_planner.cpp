@@ -142,14 +142,6 @@ void assign_mirrors(SliceLayout& layout) {
   }
 }
 
-// The evicted controller's partners are overloaded, so their backlog would grow until their
-// reports.
-void complete_requested_swaps(MapEditor& editor) {
-  for (const RoutingKey key : editor.select_slices(is_swap_requested)) {
-    complete_swap(editor, key, editor.get_map().get_slice(key).epoch);
-  }
-}
-
 }  // namespace
 
 std::vector<Decision> plan_placement(MapEditor& editor, const ControlOptions& options,
@@ -172,14 +164,18 @@ std::vector<Decision> plan_placement(MapEditor& editor, const ControlOptions& op
   if (should_balance) move_clean_homes(layout);
   assign_mirrors(layout);
   if (conditions.should_balance) advance_moves(editor);
-  if (!should_balance) return {};
-  std::vector<Decision> decisions =
-      balance_slices(layout, conditions.has_recent_admission ? nullptr : conditions.load_model,
-                     options.planner.max_moves_per_shard, conditions.previous_decisions);
-  if (conditions.is_after_takeover && is_rule_enabled("control.swap_at_takeover")) {
-    complete_requested_swaps(editor);
+  const LoadModel* model = conditions.load_model;
+  if (conditions.is_after_takeover && model != nullptr &&
+      options.planner.max_moves_per_shard != 0 && is_rule_enabled("control.swap_at_takeover")) {
+    return swap_after_takeover(layout, *model);
   }
-  return decisions;
+  if (!should_balance) return {};
+  if (conditions.has_recent_admission ||
+      (conditions.is_takeover_recent && has_repair_copies(map))) {
+    model = nullptr;
+  }
+  return balance_slices(layout, model, options.planner.max_moves_per_shard,
+                        conditions.previous_decisions);
 }
 
 }  // namespace symblock

@@ -15,12 +15,15 @@ struct PlanningConditions {
   bool has_recent_admission = false;
   // Also advance moves and drains. An eviction only repairs, to keep its map change small.
   bool should_balance = false;
-  // If set, also even out this load. Only the planner has one.
+  // If set, also even out this load. Only the planner and its successor have one.
   const LoadModel* load_model = nullptr;
   std::span<const Decision> previous_decisions;  // What the previous call returned.
   bool should_plan_pool = true;
-  // It is the first plan after a controller's eviction, whose swaps wait for no home's report.
+  // It is the first plan with a load model since a controller's eviction, or that eviction itself.
+  // Its only moves are swaps.
   bool is_after_takeover = false;
+  // Those swaps have allowed for the cost of the repair, and a plan for the load would undo them.
+  bool is_takeover_recent = false;
 };
 
 // Gives slices their missing homes, mirrors and pool replicas, and ends a planned stop once every

@@ -113,11 +113,19 @@ void SliceTable::adopt_slice(const Slice& slice, Bucket& old_copies, Bucket& buc
   if (same != old_copies.end()) {
     copy.last_move_time = same->last_move_time;
     copy.max_restart_count = same->max_restart_count;
+    // Meanwhile, no other home could complete a write without this copy as its witness.
+    if (same->last_key == slice.last_key &&
+        get_complete_epoch(*listed->entry) <= previous_version && !slice.is_recovering) {
+      copy.other_home_time = get_other_home_time(*same);
+    }
+  }
+  if (copy.role == CopyRole::kMirror && copy.other_home_time == 0) {
+    copy.other_home_time = context_.router.get_recent_writes().advance_clock();
   }
   if (slice.home) copy.home_shard = slice.home->shard;
   if (copy.role == CopyRole::kHome) {
     copy.cache->release_dropped_slots();
-    copy.home = new SliceHome(context_, *copy.cache, false);
+    open_home(copy, /*is_copy_complete=*/false);
   }
 }
 
@@ -186,12 +194,30 @@ void SliceTable::restart_homes(const std::function<bool(SliceHome&)>& is_selecte
     LocalCopy& copy = *find_copy(home->get_first_key());
     const bool is_copy_complete = home->get_copier().is_copy_complete();
     close_home(copy);
-    copy.home = new SliceHome(context_, *copy.cache, is_copy_complete);
+    open_home(copy, is_copy_complete);
   }
   finish_changes();
 }
 
+// A long trim's listing counts as a write, and its witness sees only a barrier.
+ShardTime SliceTable::get_other_home_time(const LocalCopy& copy) const {
+  if (copy.role == CopyRole::kHome) return copy.other_home_time;
+  if (copy.role != CopyRole::kMirror) return 0;
+  return is_rule_enabled("barrier_is_conflict")
+             ? std::max(copy.other_home_time,
+                        context_.mirror_server.get_barrier_time(copy.home_shard))
+             : copy.other_home_time;
+}
+
+void SliceTable::open_home(LocalCopy& copy, bool is_copy_complete) {
+  copy.home = new SliceHome(context_, *copy.cache, is_copy_complete);
+  if (is_rule_enabled("keep_evidence_valid")) {
+    copy.home->get_executor().set_other_home_time(copy.other_home_time);
+  }
+}
+
 void SliceTable::close_home(LocalCopy& copy) {
+  copy.other_home_time = copy.home->get_executor().get_other_home_time();
   copy.home->close(displaced_requests_);
   copy.home = nullptr;
 }

@@ -13,6 +13,7 @@
 #include "controller/replication/peer_link.hpp"
 #include "controller/request/request.hpp"
 #include "map/cluster_map.hpp"
+#include "wire/io_messages.hpp"
 
 namespace symblock {
 
@@ -28,6 +29,9 @@ struct LocalCopy {
   ShardId home_shard;
   std::optional<Timestamp> last_move_time;  // The end of the slice's last move.
   uint16_t max_restart_count = 0;           // Of the writes that hosts have sent since then.
+  // If not 0, every write of another home that may take effect was submitted before this time, or
+  // before the last barrier of `home_shard` arrived. It is current only for a mirror.
+  ShardTime other_home_time = 0;
 };
 
 class SliceTable {
@@ -71,6 +75,8 @@ class SliceTable {
                                           MapVersion since_epoch, MapVersion previous_version);
   void refuse_logged_requests(CachedSlice& cache);
   void report_retained_copy(const Slice& slice, const CacheCopy& entry, const CachedSlice& cache);
+  [[nodiscard]] ShardTime get_other_home_time(const LocalCopy& copy) const;
+  void open_home(LocalCopy& copy, bool is_copy_complete);
   void close_home(LocalCopy& copy);
   void finish_changes();
 

@@ -168,15 +168,18 @@ void DatagramEndpoint::send_query_packet(const DatagramLink& link, DatagramSocke
                     .frame_size = kQuerySize});
 }
 
-void DatagramEndpoint::send_confirmation_packet(const DatagramLink& link, DatagramSocket& socket,
-                                                const WriteConfirmation& confirmation) const {
-  std::array<std::byte, sizeof(FrameHeader) + sizeof confirmation> frame{};
-  store_value(store_value(frame.data(), link.channel->make_header(MessageType::kWriteConfirmation,
-                                                                  sizeof confirmation)),
-              confirmation);
-  const PacketHeader header{.channel_id = link.peer_channel_id,
-                            .kind = PacketKind::kConfirmation,
-                            .frame_size = frame.size()};
+void DatagramEndpoint::send_challenge_packet(const DatagramLink& link, DatagramSocket& socket,
+                                             ByteSpan body) const {
+  std::array<std::byte, sizeof(FrameHeader) + sizeof(WriteConfirmation)> storage{};
+  const MessageType type =
+      is_requester_ ? MessageType::kWriteConfirmation : MessageType::kWriteChallenge;
+  const ByteSpan frame(
+      storage.data(),
+      store_bytes(store_value(storage.data(), link.channel->make_header(type, body.size())), body));
+  const PacketHeader header{
+      .channel_id = link.peer_channel_id,
+      .kind = is_requester_ ? PacketKind::kConfirmation : PacketKind::kChallenge,
+      .frame_size = static_cast<uint16_t>(frame.size())};
   store_packet(socket.append_datagram(link.peer_address, sizeof header + frame.size()), header,
                frame, get_send_key(link));
 }
@@ -223,9 +226,11 @@ ByteSpan DatagramEndpoint::add_fragment(DatagramLink& link, const Packet& packet
   return completed_frame_->get_frame();
 }
 
-void DatagramEndpoint::deliver_confirmation(DatagramLink& link, ByteSpan frame) {
-  handler_.handle_slot_frame(*link.channel, MessageType::kWriteConfirmation, frame,
-                             /*is_datagram=*/true);
+void DatagramEndpoint::deliver_challenge_frame(DatagramLink& link, ByteSpan frame) {
+  handler_.handle_slot_frame(
+      *link.channel, is_requester_ ? MessageType::kWriteChallenge : MessageType::kWriteConfirmation,
+      frame,
+      /*is_datagram=*/true);
 }
 
 void DatagramEndpoint::deliver_frame(DatagramLink& link, ByteSpan frame, bool is_datagram) {

@@ -15,6 +15,7 @@
 namespace symblock {
 
 class ChannelState;
+struct WriteChallenge;
 struct WriteConfirmation;
 
 // A set of slot indexes or of fragment indexes.
@@ -123,8 +124,8 @@ class DatagramEndpoint {
   // `kind` is kQuery or kLossReport.
   void send_query_packet(const DatagramLink& link, DatagramSocket& socket, PacketKind kind,
                          uint8_t slot_index, uint64_t sequence) const;
-  void send_confirmation_packet(const DatagramLink& link, DatagramSocket& socket,
-                                const WriteConfirmation& confirmation) const;
+  // Sends a requester's kConfirmation, or a responder's kChallenge.
+  void send_challenge_packet(const DatagramLink& link, DatagramSocket& socket, ByteSpan body) const;
   void set_credit(uint8_t credit) { credit_ = credit; }
 
   // Counts the packet as rejected unless `link` is not null and has the packet's key.
@@ -133,8 +134,8 @@ class DatagramEndpoint {
   ByteSpan add_fragment(DatagramLink& link, const Packet& packet);
   // May destroy `link`.
   void deliver_frame(DatagramLink& link, ByteSpan frame, bool is_datagram);
-  // Likewise, for the frame of a kConfirmation.
-  void deliver_confirmation(DatagramLink& link, ByteSpan frame);
+  // Likewise, for the frame of a kChallenge or a kConfirmation.
+  void deliver_challenge_frame(DatagramLink& link, ByteSpan frame);
 
  private:
   [[nodiscard]] const ShortKey& get_send_key(const DatagramLink& link) const {

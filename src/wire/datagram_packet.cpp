@@ -5,7 +5,8 @@ namespace {
 
 bool is_well_formed(const PacketHeader& header) {
   return (header.is_from_requester() || header.kind == PacketKind::kReply ||
-          header.kind == PacketKind::kProbeReply || header.kind == PacketKind::kLossReport) &&
+          header.kind == PacketKind::kProbeReply || header.kind == PacketKind::kLossReport ||
+          header.kind == PacketKind::kChallenge) &&
          header.slot_index < kDatagramSlotCount && header.size_class < kMaxFragmentSizes.size() &&
          header.frame_size >= sizeof(FrameHeader) && header.frame_size <= kMaxDatagramFrameSize &&
          header.fragment_index < header.get_fragment_count();

@@ -37,7 +37,8 @@ enum class PacketKind : uint8_t {
   kSegment = 7,
   kSegmentProbe = 8,  // Asks for an acknowledgement at once.
   kSegmentAck = 9,
-  kConfirmation = 10,  // A copy of a kWriteConfirmation that is also sent on the connection.
+  kConfirmation = 10,  // The kWriteConfirmation that answers a kChallenge.
+  kChallenge = 11,     // A kWriteChallenge. The connection repeats it if it is not answered.
 };
 
 struct PacketHeader {

@@ -169,16 +169,12 @@ std::byte* DatagramRequester::try_append_request(ChannelState& channel, size_t b
   return append_slot_frame(link, index, body_size);
 }
 
-void DatagramRequester::expedite_confirmation(ChannelState& channel,
+bool DatagramRequester::try_send_confirmation(ChannelState& channel,
                                               const WriteConfirmation& confirmation) {
   const Link* link = find_link(&channel);
-  if (link == nullptr || link->credit == 0 || link->socket == nullptr ||
-      link->peak_latency < kMinTimeout || link->has_own_backlog ||
-      !is_rule_enabled("datagram.expedite_confirmations")) {
-    return;
-  }
-  record_probe("datagram.confirmation_expedited");
-  send_confirmation_packet(*link, *link->socket, confirmation);
+  if (link == nullptr || link->credit == 0 || link->socket == nullptr) return false;
+  send_challenge_packet(*link, *link->socket, get_value_bytes(confirmation));
+  return true;
 }
 
 void DatagramRequester::produce_output() {
@@ -207,6 +203,8 @@ void DatagramRequester::handle_packet(ChannelState* channel, const Packet& packe
   if (!authenticate_packet(link, packet)) return;
   const PacketHeader& header = packet.header;
   if (header.kind == PacketKind::kProbeReply) return handle_probe_reply(*link, header);
+  // A replay gets an answer that is true at that time, like the original.
+  if (header.kind == PacketKind::kChallenge) return deliver_challenge_frame(*link, packet.fragment);
   if (!is_awaited(*link, header.slot_index, header.sequence)) {
     record_probe("datagram.duplicate_reply");
     ++get_metrics().duplicate_count;

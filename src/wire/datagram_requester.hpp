@@ -27,8 +27,8 @@ class DatagramRequester final : private DatagramEndpoint {
   // Requires a link. Returns the largest size class whose probe was answered, and probes if that is
   // due. `is_in_doubt` discards the earlier answers.
   std::optional<uint8_t> probe_path(ChannelState& channel, bool is_in_doubt);
-  // Sends `confirmation` as a datagram if the channel has a working link, and its replies are slow.
-  void expedite_confirmation(ChannelState& channel, const WriteConfirmation& confirmation);
+  // Returns false if the caller must send `confirmation` on the connection.
+  bool try_send_confirmation(ChannelState& channel, const WriteConfirmation& confirmation);
   void produce_output();
 
   // `channel` is null if the packet names none.

@@ -3,6 +3,7 @@
 #include "base/prefetch.hpp"
 #include "base/test_hooks.hpp"
 #include "wire/channel_state.hpp"
+#include "wire/io_messages.hpp"
 
 namespace symblock {
 namespace {
@@ -82,8 +83,9 @@ void DatagramResponder::handle_packet(ChannelState* channel, const Packet& packe
   const PacketHeader& header = packet.header;
   if (header.kind == PacketKind::kProbe) return handle_probe(*link, header, source);
   if (header.kind == PacketKind::kQuery) return handle_query(*link, header, source);
-  // It names one challenge, so a replay or its copy on the connection has no further effect.
-  if (header.kind == PacketKind::kConfirmation) return deliver_confirmation(*link, packet.fragment);
+  // It names one challenge, so a replay has no further effect.
+  if (header.kind == PacketKind::kConfirmation)
+    return deliver_challenge_frame(*link, packet.fragment);
   if (link->busy_slots.contains(header.slot_index) ||
       (header.sequence <= link->slots[header.slot_index].sequence &&
        is_rule_enabled("datagram.reject_replay"))) {
@@ -201,6 +203,21 @@ std::byte* DatagramResponder::try_append_reply(ChannelState& channel, uint64_t t
   link.answered_slots.insert(slot_index);
   request_output(link, *socket_);
   return append_slot_frame(link, slot_index, body_size);
+}
+
+// A requester without an outstanding datagram reads its socket later than its connection.
+bool DatagramResponder::try_send_challenge(ChannelState& channel, const WriteChallenge& challenge,
+                                           bool has_backlog) {
+  const Link* link = socket_ != nullptr ? find_link(&channel) : nullptr;
+  if (link == nullptr || link->probe_sequence == 0 || link->is_blocked) return false;
+  bool is_datagram_request = false;
+  link->busy_slots.for_each_index([&](uint8_t index) {
+    is_datagram_request |=
+        link->tags[index] == challenge.tag && !link->stream_slots.contains(index);
+  });
+  if (!is_datagram_request && !has_backlog) return false;
+  send_challenge_packet(*link, *socket_, get_value_bytes(challenge));
+  return true;
 }
 
 void DatagramResponder::produce_output() {

@@ -19,6 +19,9 @@ class DatagramResponder final : private DatagramEndpoint {
 
   // Requires a link. Returns the reply's body, or null if the request was not in a slot.
   std::byte* try_append_reply(ChannelState& channel, uint64_t tag, size_t body_size);
+  // Returns false if the caller must send `challenge` on the connection. With `has_backlog`, the
+  // request need not have arrived as a datagram.
+  bool try_send_challenge(ChannelState& channel, const WriteChallenge& challenge, bool has_backlog);
   void produce_output();
 
   // `channel` is null if the packet names none.

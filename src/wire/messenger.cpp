@@ -112,8 +112,15 @@ class MessengerCore final : public std::enable_shared_from_this<MessengerCore>,
     return channel.append_frame(MessageType::kIoRequest, body_size);
   }
 
-  void expedite_confirmation(ChannelState& channel, const WriteConfirmation& confirmation) {
-    requester_.expedite_confirmation(channel, confirmation);
+  [[nodiscard]] bool has_backlog() const {
+    const DatagramSocket* socket = responder_.find_socket();
+    return reactor_.get_input_delay() != Duration() || (socket != nullptr && socket->has_backlog());
+  }
+  bool try_send_challenge(ChannelState& channel, const WriteChallenge& challenge) {
+    return responder_.try_send_challenge(channel, challenge, has_backlog());
+  }
+  bool try_send_confirmation(ChannelState& channel, const WriteConfirmation& confirmation) {
+    return requester_.try_send_confirmation(channel, confirmation);
   }
 
   std::byte* append_reply(ChannelState& channel, uint64_t tag, size_t body_size) {
@@ -447,10 +454,14 @@ std::byte* Channel::append_request(size_t body_size, size_t reply_size, size_t o
   return channel.core.append_request(channel, body_size, reply_size, outstanding_count);
 }
 
-void Channel::send_confirmation(const WriteConfirmation& confirmation) {
-  send(MessageType::kWriteConfirmation, confirmation);
+bool Channel::try_send_datagram(const WriteChallenge& challenge) {
   auto& channel = static_cast<ChannelState&>(*this);
-  channel.core.expedite_confirmation(channel, confirmation);
+  return channel.core.try_send_challenge(channel, challenge);
+}
+
+bool Channel::try_send_datagram(const WriteConfirmation& confirmation) {
+  auto& channel = static_cast<ChannelState&>(*this);
+  return channel.core.try_send_confirmation(channel, confirmation);
 }
 
 std::byte* Channel::append_reply(uint64_t tag, size_t body_size) {
@@ -473,6 +484,8 @@ Messenger::Messenger(Reactor& reactor, MapStore& store, Identity identity, Messa
 }
 
 Messenger::~Messenger() { core_->shut_down(); }
+
+bool Messenger::has_backlog() const { return core_->has_backlog(); }
 
 Result<void> Messenger::listen(const Endpoint& endpoint) { return core_->listen(endpoint); }
 

@@ -83,6 +83,7 @@ struct MapReference {
 };
 
 class SegmentLink;
+struct WriteChallenge;
 struct WriteConfirmation;
 
 // Valid until its handle_close returns.
@@ -137,9 +138,10 @@ class Channel {
   // with a 64-bit tag. `reply_size` is the body size that the reply is expected to have at most,
   // and `outstanding_count` is the number of the caller's unanswered requests on this channel.
   std::byte* append_request(size_t body_size, size_t reply_size, size_t outstanding_count);
-  // Sends a kWriteConfirmation. If the shard seems to have a backlog, a datagram with a copy
-  // bypasses that.
-  void send_confirmation(const WriteConfirmation& confirmation);
+  // Each sends its message as a datagram, which bypasses a backlog and may be lost. After false,
+  // the caller sends it on the connection.
+  bool try_send_datagram(const WriteChallenge& challenge);
+  bool try_send_datagram(const WriteConfirmation& confirmation);
   // As append_frame, for the kIoReply to the request with `tag`. Each request must get one.
   std::byte* append_reply(uint64_t tag, size_t body_size);
 
@@ -314,6 +316,8 @@ class Messenger {
   [[nodiscard]] const MapPointer& get_map() const;
   // shard.node is set from the first map that has a node of this name.
   [[nodiscard]] const Identity& get_identity() const;
+  // Whether requests are waiting for later batches, in connections or as datagrams.
+  [[nodiscard]] bool has_backlog() const;
   [[nodiscard]] const DatagramMetrics& get_datagram_metrics() const;
 
  private:

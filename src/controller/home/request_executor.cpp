@@ -159,7 +159,7 @@ RequestExecutor::Outcome RequestExecutor::execute_request(Request& request) {
 }
 
 void RequestExecutor::run_requests() {
-  get_activation_time();
+  initialize_other_home_time();
   while (Request* request = held_writes_.take_ready_request()) execute_request(*request);
   if (!home_.is_blocked_on_space()) {
     while (!blocked_requests_.empty()) {

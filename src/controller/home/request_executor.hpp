@@ -17,6 +17,10 @@ class RequestExecutor {
   // Moves the requests that are not in the log to `requests`.
   void close(RequestQueue& requests);
   void handle_map();
+  // Writes with older evidence conflict, because another home may have had later ones. It is 0
+  // until it is set or the home is active.
+  [[nodiscard]] ShardTime get_other_home_time() const { return other_home_time_; }
+  void set_other_home_time(ShardTime time) { other_home_time_ = time; }
 
   void submit_request(Request& request);
   // Continues a request whose read from the pool has ended.
@@ -64,7 +68,7 @@ class RequestExecutor {
 
   // Writes and trims: request_executor_writes.cpp.
   Outcome try_write(Request& request);
-  ShardTime get_activation_time();
+  void initialize_other_home_time();
   // Whether the request's writer may have ended before another one wrote its blocks.
   bool has_conflict(const Request& request);
   // Returns nothing if the write must be held. Otherwise it must be logged in this step, and
@@ -113,7 +117,7 @@ class RequestExecutor {
   IntentTable& intents_;
   LossVersions losses_;  // Those of the pool change without a new epoch.
   uint32_t request_count_ = 0;
-  ShardTime activation_time_ = 0;  // Earlier writes may have had another home.
+  ShardTime other_home_time_ = 0;
   RequestQueue unconfirmed_reads_;
   RequestsByAge blocked_requests_;                 // Outcome::kNeedsSpace.
   RequestsByAge reserving_requests_;               // Each is woken by its reservation.

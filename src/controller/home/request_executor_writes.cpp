@@ -85,19 +85,19 @@ RequestExecutor::Outcome RequestExecutor::try_write(Request& request) {
   return append_request(request);
 }
 
-ShardTime RequestExecutor::get_activation_time() {
-  if (activation_time_ == 0) {
-    activation_time_ = home_.shard.router.get_recent_writes().advance_clock();
+void RequestExecutor::initialize_other_home_time() {
+  if (other_home_time_ == 0) {
+    other_home_time_ = home_.shard.router.get_recent_writes().advance_clock();
   }
-  return activation_time_;
 }
 
 bool RequestExecutor::has_conflict(const Request& request) {
   if (!is_rule_enabled("confirm_senders")) return false;
   const IoRequest& header = request.header;
   RequestRouter& router = home_.shard.router;
+  initialize_other_home_time();
   return (header.flags & kIoHasOtherWriters) != 0 ||
-         (header.shard_time < get_activation_time() && is_rule_enabled("activation_is_conflict")) ||
+         (header.shard_time < other_home_time_ && is_rule_enabled("activation_is_conflict")) ||
          router.get_recent_writes().has_conflict(router.find_volume(header.volume_id)->writers,
                                                  request.get_range(), header.writer_id,
                                                  header.shard_time);

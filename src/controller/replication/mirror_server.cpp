@@ -67,7 +67,13 @@ bool MirrorServer::handle_barrier(Channel& channel, ByteSpan body) {
   if (!barrier) return false;
   streams_[channel.get_id()] = {&channel, barrier->number, /*needs_ack=*/true};
   has_unanswered_barrier_ = true;
+  barrier_times_[channel.get_peer().shard] = context_.router.get_recent_writes().advance_clock();
   return true;
+}
+
+ShardTime MirrorServer::get_barrier_time(ShardId home_shard) const {
+  const auto entry = barrier_times_.find(home_shard);
+  return entry == barrier_times_.end() ? 0 : entry->second;
 }
 
 void MirrorServer::announce_space() {
@@ -197,7 +203,7 @@ bool MirrorServer::handle_record(Channel& channel, const Message& message) {
   ByteSpan body = message.body;
   const auto header = consume_value<MirrorRecordHeader>(body);
   if (!header) return false;
-  const LocalCopy* copy = find_current_copy(channel, message, header->slice_key);
+  LocalCopy* copy = find_current_copy(channel, message, header->slice_key);
   if (copy == nullptr) return true;
   CachedSlice& cache = *copy->cache;
   pending_commits_.push_back({&cache, header->commit_version, header->cached_version});
@@ -213,6 +219,9 @@ bool MirrorServer::handle_record(Channel& channel, const Message& message) {
     context_.copy_receiver.handle_record(copy->first_key, record->header);
   }
   cache.append(*record);
+  if (is_rule_enabled("mirrored_record_is_conflict")) {
+    copy->other_home_time = context_.router.get_recent_writes().advance_clock();
+  }
   if (cache.get_shared_version() != 0) cache.raise_shared_version(record->header.version);
   ++context_.metrics.mirrored_record_count;
   if ((record->header.flags & (kRecordNeedsPool | kRecordNeedsMark)) != 0)

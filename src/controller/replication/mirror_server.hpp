@@ -23,6 +23,8 @@ class MirrorServer {
   // As answer_barriers. Also tells every home if the window has opened or closed, or the need for
   // destage has changed.
   void announce_space();
+  // Returns this shard's time at the last barrier from `home_shard`, or 0.
+  [[nodiscard]] ShardTime get_barrier_time(ShardId home_shard) const;
   // Commits the records that their homes have committed. Must run before the slice table changes.
   void commit_records();
   // Returns the copy that a message of the slice's current home is for, or null.
@@ -55,6 +57,7 @@ class MirrorServer {
   ShardContext& context_;
   boost::container::flat_map<ChannelId, Stream> streams_;
   std::vector<PendingCommit> pending_commits_;
+  std::map<ShardId, ShardTime> barrier_times_;
   bool has_unanswered_barrier_ = false;
   bool was_window_closed_ = false;
   uint32_t announced_flags_ = 0;

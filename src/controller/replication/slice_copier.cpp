@@ -171,12 +171,10 @@ void SliceCopier::finish_copy() {
   record_probe("controller.copy_completed");
   if (home_.has_mirror()) {
     home_.schedule_full_run();  // For SliceMover.
-  } else if (home_.cache.get_log().size() >= kUrgentRecordCount) {
-    home_.shard.control.propose_urgently(
-        make_in_sync_transition(home_.slice.first_key, home_.slice.epoch));
   } else {
     home_.shard.sync_scheduler.report_copy(
-        {SliceStep::kCopy, home_.slice.first_key, home_.slice.epoch});
+        {SliceStep::kCopy, home_.slice.first_key, home_.slice.epoch},
+        /*is_urgent=*/home_.cache.get_log().size() >= kUrgentRecordCount);
   }
 }
 

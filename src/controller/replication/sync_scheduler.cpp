@@ -47,8 +47,9 @@ void SyncScheduler::enqueue(SliceHome& home) {
   if (!home.has_mirror()) context_.scheduler.start_repair();
 }
 
-void SyncScheduler::report_copy(const SliceReport& report) {
+void SyncScheduler::report_copy(const SliceReport& report, bool is_urgent) {
   if (held_reports_.empty()) report_time_ = context_.reactor.get_time() + kMaxHoldTime;
+  if (is_urgent) report_time_ = context_.reactor.get_time();
   held_reports_.push_back(report);
 }
 

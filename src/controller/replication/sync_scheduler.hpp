@@ -16,8 +16,9 @@ class SyncScheduler {
 
   // `home` has a syncing copy that it has not started to fill.
   void enqueue(SliceHome& home);
-  // While other copies are unfinished, the reports wait to share a map version.
-  void report_copy(const SliceReport& report);
+  // While other copies are unfinished, the reports wait to share a map version, until one of them
+  // is urgent.
+  void report_copy(const SliceReport& report, bool is_urgent = false);
   void advance_copies();
   [[nodiscard]] bool is_idle() const { return targets_.empty(); }
 

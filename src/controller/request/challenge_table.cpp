@@ -11,6 +11,8 @@ namespace symblock {
 namespace {
 
 constexpr uint64_t kChallengeTimeoutTickCount = kChallengeTimeout / kTickInterval;
+// A shorter wait would repeat most challenges of a host with a backlog.
+constexpr uint64_t kRepetitionTickCount = 4;
 // Forgetting a timeout costs only another one.
 constexpr size_t kMaxRememberedTimeoutCount = 4096;
 
@@ -47,13 +49,23 @@ PendingChallenge::PendingChallenge(ShardContext& context, const ReplyTarget& tar
     return;
   }
   context.challenges.challenges_.insert(*this);
-  context.admission.get_channel(target).send(MessageType::kWriteChallenge,
-                                             WriteChallenge{target.tag, time});
+  Channel& channel = context.admission.get_channel(target);
+  const WriteChallenge challenge{target.tag, time};
+  // A forwarder relays the answer on the connection.
+  if (channel.get_peer().kind == PeerKind::kNode || !is_rule_enabled("datagram.send_challenges") ||
+      !channel.try_send_datagram(challenge)) {
+    channel.send(MessageType::kWriteChallenge, challenge);
+    return;
+  }
+  record_probe("datagram.challenge_sent");
+  repetition_tick_ = context.challenges.tick_ + kRepetitionTickCount;
+  context.challenges.datagram_challenges_.push_back(*this);
 }
 
 void PendingChallenge::finish(State state) {
   key_hook_.unlink();
   timeout_hook_.unlink();
+  repetition_hook_.unlink();
   state_ = state;
   callback_(state);
 }
@@ -85,9 +97,22 @@ bool ChallengeTable::has_writer_timed_out(const Request& request) const {
          is_rule_enabled("time_out_writers_once");
 }
 
+void ChallengeTable::repeat_late_challenges() {
+  while (!datagram_challenges_.empty() && datagram_challenges_.front().repetition_tick_ <= tick_) {
+    const PendingChallenge& challenge = datagram_challenges_.front();
+    datagram_challenges_.pop_front();
+    Channel* channel = context_.messenger.find_channel(challenge.key_.first);
+    if (channel == nullptr || !is_rule_enabled("datagram.repeat_challenges")) continue;
+    record_probe("datagram.challenge_repeated");
+    channel->send(MessageType::kWriteChallenge,
+                  WriteChallenge{challenge.key_.second, challenge.time_});
+  }
+}
+
 bool ChallengeTable::handle_tick() {
   ++tick_;
-  bool has_timeouts = false;
+  repeat_late_challenges();
+  bool has_timeouts = !datagram_challenges_.empty();
   for (auto& challenges : timeouts_) {
     while (!challenges.empty() && challenges.front().expiry_tick_ <= tick_) {
       record_probe("controller.challenge_timeout");

@@ -53,7 +53,9 @@ class PendingChallenge {
   uint64_t expiry_tick_ = 0;
   boost::intrusive::set_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>
       key_hook_;
+  uint64_t repetition_tick_ = 0;
   ListHook timeout_hook_;
+  ListHook repetition_hook_;
 };
 
 class ChallengeTable {
@@ -87,6 +89,8 @@ class ChallengeTable {
     uint32_t timeout_count = 0;  // Of its request.
   };
 
+  void repeat_late_challenges();
+
   ShardContext& context_;
   uint64_t tick_ = 0;
   std::map<std::pair<ChannelId, WriterId>, Timeout> last_timeouts_;
@@ -100,6 +104,8 @@ class ChallengeTable {
   std::array<IntrusiveList<PendingChallenge, &PendingChallenge::timeout_hook_>,
              kMaxTimeoutCount + kBulkTimeoutExponent + 1>
       timeouts_;
+  // Those that were sent only as a datagram, oldest first.
+  IntrusiveList<PendingChallenge, &PendingChallenge::repetition_hook_> datagram_challenges_;
 };
 
 }  // namespace symblock

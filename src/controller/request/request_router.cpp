@@ -296,6 +296,13 @@ bool RequestRouter::is_link_full(ShardId home) const {
 
 // A refused request would lose each free byte to those that arrive more often.
 void RequestRouter::forward_request(Request& request) {
+  // Any reply makes the host adopt this map and reroute its requests, which a backlog gives it time
+  // for. The new home would then get the request twice.
+  if (context_.get_map().get_slice(request.key).epoch > request.map_version &&
+      context_.messenger.has_backlog() && is_rule_enabled("return_stale_backlog")) {
+    record_probe("controller.stale_request_returned");
+    return finish_request(request, IoStatus::kRetry);
+  }
   const auto& home = context_.get_map().get_slice(request.key).home;
   if (!home || request.is_part() || request.header.hop_count >= kMaxHopCount ||
       !(forward_queues_.contains(home->shard) || is_link_full(home->shard)) ||

@@ -52,7 +52,9 @@ bool DatagramTap::filter_datagram(const Datagram& datagram) {
     add_segment(stream, packet->header.number, packet->fragment);
   }
   for (ByteSpan bytes = datagram.bytes; const auto packet = consume_packet(bytes);) {
-    if (packet->header.kind == PacketKind::kRequest || packet->header.kind == PacketKind::kReply) {
+    const PacketKind kind = packet->header.kind;
+    if (kind == PacketKind::kRequest || kind == PacketKind::kReply ||
+        kind == PacketKind::kChallenge || kind == PacketKind::kConfirmation) {
       report_frame(stream, packet->fragment);
     }
   }

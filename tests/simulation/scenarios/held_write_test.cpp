@@ -4,8 +4,10 @@
 #include <gtest/gtest.h>
 
 #include "base/test_hooks.hpp"
+#include "map/slice_transitions.hpp"
 #include "simulation/scenarios/delayed_write.hpp"
 #include "simulation/scenarios/scripted_writer.hpp"
+#include "wire/datagram_packet.hpp"
 
 namespace symblock::simulation {
 namespace {
@@ -81,6 +83,72 @@ TEST(HeldWrite, EndedWriterReplacesNoWriteOfAnotherHome) {
   });
 }
 
+// Destroys the home, and returns once its mirror serves and the hosts know of that.
+void fail_over_to_mirror(Scenario& scenario) {
+  const SimulatedNode& mirror = scenario.get_mirror();
+  scenario.destroy_node(scenario.get_home());
+  scenario.wait_for_home(mirror);
+  scenario.refresh_host_maps();
+}
+
+TEST(HeldWrite, EndedWriterReplacesNoWriteOfAFailedHome) {
+  // As if the home had failed between a record and its barrier.
+  missing_rule = "barrier_is_conflict";
+  run_slow_writes("mirrored_record_is_conflict", [](Scenario& scenario) {
+    ScriptedWriter writer(scenario, 0);
+    writer.renew_evidence();
+    const RequestPointer write = scenario.submit(1, kWrite);
+    scenario.wait_for(write);
+    fail_over_to_mirror(scenario);
+    writer.submit_write();
+    scenario.run_for(kShortDelay);
+    check_newest_write(scenario, write);
+  });
+  missing_rule = {};
+}
+
+TEST(HeldWrite, EndedWriterReplacesNoLongTrimOfAFailedHome) {
+  run_slow_writes("barrier_is_conflict", [](Scenario& scenario) {
+    // A shard with a home would record the listing itself.
+    const auto is_on_mirror = [shard = scenario.get_slice().mirror->shard](const Slice& slice) {
+      return slice.home->shard == shard;
+    };
+    scenario.propose([=](MapEditor& editor) -> Result<void> {
+      for (const RoutingKey key : editor.select_slices(is_on_mirror)) {
+        SYMBLOCK_CHECK(swap_home_and_mirror(editor, key));
+      }
+      return {};
+    });
+    scenario.poll_until("the mirror's shard has no home", [&] {
+      return std::ranges::none_of(scenario.get_map()->get_slices(), is_on_mirror);
+    });
+    scenario.refresh_host_maps();
+    ScriptedWriter writer(scenario, 0);
+    writer.renew_evidence();
+    const RequestPointer trim = scenario.submit(1, kTrim, 0, kMaxRequestSize / kBlockSize + 1);
+    scenario.wait_for(trim);
+    fail_over_to_mirror(scenario);
+    writer.submit_write();
+    scenario.run_for(4 * kShortDelay);
+    check_newest_write(scenario, trim);
+  });
+}
+
+// The writer answers no challenge.
+TEST(HeldWrite, EvidenceOutlastsATakeoverAndTheNewMirror) {
+  const auto script = [](Scenario& scenario) {
+    scenario.write(1);
+    ScriptedWriter writer(scenario, 0);
+    writer.renew_evidence();
+    fail_over_to_mirror(scenario);
+    scenario.poll_until("the slice has a mirror",
+                        [&] { return scenario.get_slice().mirror.has_value(); });
+    require_completion(scenario, writer.submit_write(), 100ms);
+    scenario.finish_scenario();
+  };
+  run_slow_writes("keep_evidence_valid", script, RuleKind::kLiveness);
+}
+
 TEST(HeldWrite, WriteWithoutAConflictQueuesBehindIt) {
   for (const uint64_t block_count : {1, 2}) {
     run_slow_writes("queue_behind_held_writes", [=](Scenario& scenario) {
@@ -113,38 +181,43 @@ TEST(HeldWrite, EndedWriterCoversNoWriteOfItsSuccessor) {
   });
 }
 
-TEST(HeldWrite, ConfirmationBypassesTheConnectionOnlyOfASlowShard) {
+TEST(HeldWrite, ChallengeAndConfirmationBypassTheConnection) {
   ClusterOptions options = make_slow_write_options();
   options.datagrams = {};
   const auto script = [](Scenario& scenario) {
-    const uint64_t& datagram_count = test_hooks.probe_counts["datagram.confirmation_expedited"];
-    for (int count = 0; count < 40; ++count) scenario.read(0);
-    ScriptedWriter first_writer(scenario, 0);
-    const RequestPointer first_write = first_writer.submit_held_write(first_writer.make_write());
-    first_writer.confirm();
-    scenario.wait_for(first_write);
-    Scenario::require(datagram_count == 0, "no further message to a shard without a backlog");
-
-    scenario.get_home().get_process().set_paused(true);
-    const RequestPointer read = scenario.submit(0, kRead);
-    scenario.run_for(kShortDelay);
-    scenario.get_home().get_process().set_paused(false);
-    scenario.wait_for(read);
-    ScriptedWriter writer(scenario, 0);
-    const RequestPointer write = writer.submit_held_write(writer.make_write());
+    // Without datagram traps, it holds only frames of the connection.
     FrameTrap& trap = scenario.add_trap(match_frames(MessageType::kWriteConfirmation));
+    ScriptedWriter writer(scenario, 0);
+    for (int count = 0; count < 40; ++count) scenario.read(0);
+    const RequestPointer write = writer.submit_held_write(writer.make_write());
     writer.confirm();
-    scenario.wait_for_trap(trap);
     require_completion(scenario, write, kShortDelay);
-    Scenario::require(datagram_count == 1, "one datagram per challenge");
-    // The copy on the connection arrives after a later write of the block.
-    scenario.write(1);
+    scenario.run_for(100ms);
+    Scenario::require(!test_hooks.probe_counts.contains("datagram.challenge_repeated"),
+                      "an answered challenge is not repeated");
     scenario.release_trap(trap);
-    scenario.run_for(kShortDelay);
-    scenario.read(1);
     scenario.finish_scenario();
   };
-  run_scenario("datagram.expedite_confirmations", script, options, RuleKind::kLiveness);
+  run_scenario("datagram.send_challenges", script, options, RuleKind::kLiveness);
+}
+
+TEST(HeldWrite, ConnectionRepeatsTheChallengeOfALostDatagram) {
+  ClusterOptions options = make_slow_write_options();
+  options.datagrams = {};
+  for (const PacketKind lost_kind : {PacketKind::kChallenge, PacketKind::kConfirmation}) {
+    const auto script = [lost_kind](Scenario& scenario) {
+      scenario.get_world().get_network().get_datagrams().set_filter([=](const Datagram& datagram) {
+        return load_value<PacketHeader>(datagram.bytes.data()).kind != lost_kind;
+      });
+      for (int count = 0; count < 40; ++count) scenario.read(0);
+      ScriptedWriter writer(scenario, 0);
+      writer.answer_probes([] { return 1ms; });
+      require_completion(scenario, writer.submit_write(), 100ms);
+      Scenario::require(count_challenges() == 1 && count_timeouts() == 0, "one challenge");
+      scenario.finish_scenario();
+    };
+    run_scenario("datagram.repeat_challenges", script, options, RuleKind::kLiveness);
+  }
 }
 
 TEST(HeldWrite, NewEpochVoidsItsConfirmation) {

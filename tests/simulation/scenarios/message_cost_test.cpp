@@ -64,6 +64,9 @@ MessageCost measure_message_cost(Duration interval, std::string_view disabled_ru
     run_shared_log(scenario, kRequestCount / 2, interval);
     const auto cost = std::make_shared<MessageCost>();
     scenario.get_network().get_datagrams().set_filter([cost](const Datagram& datagram) {
+      const PacketKind kind = load_value<PacketHeader>(datagram.bytes.data()).kind;
+      if (kind == PacketKind::kChallenge) cost->challenge_count += kWeight;
+      if (kind == PacketKind::kChallenge || kind == PacketKind::kConfirmation) return true;
       const bool is_segment = parse_segment_packet(datagram.bytes).has_value();
       (is_segment ? cost->shard_datagram_count : cost->host_datagram_count) += kWeight;
       return true;

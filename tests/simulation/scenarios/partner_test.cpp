@@ -99,9 +99,10 @@ TEST(Partners, SuccessorOfAFailedPlannerSwapsWithinOneLoadRound) {
   run_scenario("", script, options);
 }
 
-// Returns the homes that move in the map version that follows an eviction.
-size_t count_swaps_after_takeover(std::string_view disabled_rule) {
-  const ClusterOptions options = make_ring_options();
+// Returns the swaps of an eviction's map version, or of the version that follows it.
+size_t count_takeover_swaps(bool is_eviction, std::string_view disabled_rule, uint64_t seed = 1) {
+  ClusterOptions options = make_ring_options();
+  options.control.monitored_node_count = 2 * kControllerCount;
   std::optional<size_t> swap_count;
   const auto script = [&](Scenario& scenario) {
     // In the epoch of its "in sync", no slice needs a report for a swap.
@@ -113,22 +114,34 @@ size_t count_swaps_after_takeover(std::string_view disabled_rule) {
                      5 * options.control.planner.balancer.round_interval);
     const NodeId victim_id = scenario.get_map()->list_up_nodes(NodeRole::kController).back()->id;
     scenario.set_map_observer([&, victim_id](const ClusterMap& previous, const ClusterMap& map) {
-      if (swap_count || previous.is_node_up(victim_id)) return;
+      if (swap_count || (is_eviction ? map : previous).is_node_up(victim_id)) return;
       swap_count = std::ranges::count_if(map.get_slices(), [&](const Slice& slice) {
-        return slice.home->shard != previous.get_slice(slice.first_key).home->shard;
+        return slice.mirror &&
+               slice.mirror->shard == previous.get_slice(slice.first_key).home->shard;
       });
     });
     scenario.destroy_node(scenario.get_node(ShardId{victim_id, 0}));
     scenario.wait_until("a version follows the eviction", [&] { return swap_count.has_value(); });
     scenario.finish_scenario();
   };
-  EXPECT_EQ(run_script(script, options, 1, disabled_rule), "");
+  EXPECT_EQ(run_script(script, options, seed, disabled_rule), "");
   return swap_count.value_or(0);
 }
 
-TEST(Partners, VersionAfterAnEvictionSwapsWithoutTheHomesReports) {
-  EXPECT_GE(count_swaps_after_takeover({}), kSliceCount / kControllerCount / 2);
-  EXPECT_EQ(count_swaps_after_takeover("control.swap_at_takeover"), 0);
+constexpr size_t kMinSwapCount = kSliceCount / kControllerCount / 2;
+
+TEST(Partners, EvictionOfAnExitedControllerSwapsWithoutTheHomesReports) {
+  size_t missed_count = 0;
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    EXPECT_GE(count_takeover_swaps(/*is_eviction=*/true, {}, seed), kMinSwapCount);
+    missed_count += count_takeover_swaps(true, "control.await_planner", seed) == 0 ? 1 : 0;
+  }
+  EXPECT_GT(missed_count, 0);
+  EXPECT_EQ(count_takeover_swaps(true, "control.swap_at_takeover"), 0);
+}
+
+TEST(Partners, VersionAfterAnEvictionWithoutSwapsHasThem) {
+  EXPECT_GE(count_takeover_swaps(/*is_eviction=*/false, "control.swap_in_eviction"), kMinSwapCount);
 }
 
 TEST(Partners, PartnerOfTheVictimCrashesDuringTheSwaps) {

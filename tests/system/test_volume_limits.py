@@ -8,6 +8,8 @@ import pytest
 
 from harness import wait_until
 from harness.bench import run_observed_bench
+from harness.disk import Disk
+from host_agent import run_agent
 from library_host import Host
 from node_metrics import list_values
 from nvme_host import Path
@@ -122,12 +124,16 @@ def test_large_throttled_reads_delay_no_other_volume(cluster):
     names = [f"disk-{index}" for index in range(MAX_THREAD_MEMORY_SIZE // (32 * MIB))]
     cluster.run_command("volume", "create", "other", *names, "--size", 32 * MIB)
     cluster.run_command("volume", "set", *names, "--max-bandwidth", "64K")
-    disks = [open_disk(cluster, name) for name in names]
-    # A volume's first read is granted at once, and the next one waits for minutes.
-    for disk in disks:
-        disk.wait_for_request(disk.submit_read(16 * MIB, 0)[0])
-    for disk in disks:
-        disk.submit_read(32 * MIB, 0)
-    other_disk = open_disk(cluster, "other")
-    if not other_disk.poll_request(other_disk.submit_read(MIB, 0)[0], 5):
-        pytest.fail("a read of the volume without a limit waits")
+    # The limit is per thread.
+    with run_agent(cluster.create_host("host", "other", *names), "--threads", "1") as get_uri:
+        disks = [Disk(get_uri(name)) for name in names]
+        # A volume's first read is granted at once, and the next one waits for minutes.
+        for disk in disks:
+            disk.wait_for_request(disk.submit_read(16 * MIB, 0)[0])
+        for disk in disks:
+            disk.submit_read(32 * MIB, 0)
+        other_disk = Disk(get_uri("other"))
+        # The first of these reads may overtake the throttled ones.
+        for _ in range(1000):
+            if not other_disk.poll_request(other_disk.submit_read(MIB, 0)[0], 5):
+                pytest.fail("a read of the volume without a limit waits")

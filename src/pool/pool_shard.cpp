@@ -161,7 +161,7 @@ class PoolShard::Implementation final : public MessageHandler {
     context_.publish_sequence_number();
     resume_waiting_work();  // Sealing a group frees space in the next.
     context_.space_reporter.announce_changes();
-    context_.reservations.notify_first_waiter();
+    context_.reservations.notify_waiters();
   }
 
   // Tasks go first, so that a saturating stream of writes cannot starve them.

@@ -1,6 +1,8 @@
 #include "pool/reservation_table.hpp"
 
 #include <algorithm>
+#include <ranges>
+#include <set>
 
 #include "base/test_hooks.hpp"
 #include "map/interim_homes.hpp"
@@ -53,7 +55,7 @@ bool ReservationTable::handle_request(const RequestOrigin& origin, ByteSpan body
   set_reservation(origin.sender, reservation);
 
   const uint64_t soft_limit = get_soft_limit();
-  const uint64_t reserved_count = held_.get_block_count() + credit_;
+  const uint64_t reserved_count = count_held_and_demanded_blocks() + credit_;
   const uint64_t added_credit =
       std::min(std::max(get_credit_limit(), reservation.credit) - reservation.credit,
                soft_limit - std::min(soft_limit, reserved_count));
@@ -66,13 +68,14 @@ bool ReservationTable::handle_request(const RequestOrigin& origin, ByteSpan body
 
 bool ReservationTable::update_demand(const RequestOrigin& origin, const PoolSpace& demand) {
   auto waiter = std::ranges::find(waiters_, origin.sender, &Waiter::shard);
-  if (demand == PoolSpace() || (waiter == waiters_.begin() && can_grant(demand))) {
-    if (waiter != waiters_.end()) waiters_.erase(waiter);
-    return true;
-  }
   if (waiter == waiters_.end()) waiter = waiters_.emplace(waiter);
   *waiter = {origin.sender, origin.channel_id, demand};
-  return false;
+  if (demand != PoolSpace() && waiter - waiters_.begin() >= count_grantable_waiters()) {
+    record_probe("pool.demand_queued");
+    return false;
+  }
+  waiters_.erase(waiter);
+  return true;
 }
 
 void ReservationTable::set_reservation(ShardId shard, const Reservation& reservation) {
@@ -121,33 +124,51 @@ uint64_t ReservationTable::get_soft_limit() const {
   return count_reservable_data_blocks() * kSoftLimitPercent / 100;
 }
 
-bool ReservationTable::can_grant(const PoolSpace& demand) const {
-  const uint64_t data_count = held_.data_block_count + credit_;
-  return data_count <= get_soft_limit() &&
-         data_count + demand.data_block_count <= count_reservable_data_blocks() &&
-         data_count + held_.payload_block_count + demand.get_block_count() <=
-             count_reservable_blocks();
+// One grant per round trip would never empty the queue: without credit, every write joins it.
+ptrdiff_t ReservationTable::count_grantable_waiters() const {
+  PoolSpace reserved{held_.data_block_count + credit_, held_.payload_block_count};
+  ptrdiff_t count = 0;
+  for (const Waiter& waiter : waiters_) {
+    if (reserved.data_block_count > get_soft_limit()) break;
+    reserved += waiter.demand;
+    if (reserved.data_block_count > count_reservable_data_blocks() ||
+        reserved.get_block_count() > count_reservable_blocks()) {
+      break;
+    }
+    ++count;
+    if (!is_rule_enabled("pool.grant_all_demands_that_fit")) break;
+  }
+  return count;
+}
+
+bool ReservationTable::has_blocked_waiter() const {
+  return count_grantable_waiters() != std::ssize(waiters_);
+}
+
+uint64_t ReservationTable::count_held_and_demanded_blocks() const {
+  uint64_t count = held_.get_block_count();
+  for (const Waiter& waiter : waiters_) count += waiter.demand.get_block_count();
+  return count;
 }
 
 // A controller shard returns credit only above twice its limit.
 uint64_t ReservationTable::get_credit_limit() const {
   const uint64_t soft_limit = get_soft_limit();
-  const uint64_t held_count = held_.get_block_count();
-  if (!waiters_.empty() || held_count >= soft_limit) return 0;
-  return (soft_limit - held_count) / (2 * std::max<uint64_t>(controller_shard_count_, 1));
+  const uint64_t count = count_held_and_demanded_blocks();
+  if (count >= soft_limit || has_blocked_waiter()) return 0;
+  return (soft_limit - count) / (2 * std::max<uint64_t>(controller_shard_count_, 1));
 }
 
 bool ReservationTable::needs_destage() const {
-  return !waiters_.empty() ||
+  return has_blocked_waiter() ||
          held_.data_block_count * 100 > get_soft_limit() * kSoftLimitDestagePercent;
 }
 
-void ReservationTable::notify_first_waiter() {
-  if (waiters_.empty() || waiters_.front().is_notified || !can_grant(waiters_.front().demand)) {
-    return;
+void ReservationTable::notify_waiters() {
+  for (Waiter& waiter : waiters_ | std::views::take(count_grantable_waiters())) {
+    if (!std::exchange(waiter.is_notified, true))
+      context_.send_reply({waiter.channel_id}, PoolStatus::kOk);
   }
-  waiters_.front().is_notified = true;
-  context_.send_reply({waiters_.front().channel_id}, PoolStatus::kOk);
 }
 
 void ReservationTable::handle_close(ChannelId channel_id) {
@@ -168,24 +189,30 @@ void ReservationTable::record_new_replicas(const ClusterMap* previous) {
   };
   for (const size_t index : context_.get_map().list_changed_bases(previous)) {
     if (!is_counted_by_homes(context_.get_map(), index)) {
-      unreported_indexes_.erase(index);
+      unreported_bases_.erase(index);
     } else if ((previous == nullptr || !is_counted_by_homes(*previous, index)) &&
                is_rule_enabled("pool.await_reports")) {
-      unreported_indexes_.insert(index);
+      unreported_bases_[index].clear();
     }
   }
 }
 
 void ReservationTable::update_unreported_count() {
   std::set<ShardId> holders;
-  std::erase_if(unreported_indexes_, [&](uint32_t index) {
-    const BaseSlice& base = context_.get_base(index);
+  std::erase_if(unreported_bases_, [&](const auto& unreported_base) {
+    const BaseSlice& base = context_.get_base(unreported_base.first);
+    std::vector<KeyRange>& reported_ranges = unreported_bases_.at(unreported_base.first);
     bool is_reported = true;
     for (const Slice& slice : base.slices) {
+      const auto contains_slice = [&](const KeyRange& range) {
+        return range.first_key <= slice.first_key && slice.last_key <= range.last_key;
+      };
+      if (std::ranges::any_of(reported_ranges, contains_slice)) continue;
       if (has_complete_home(slice)) {
         const auto entry = reservations_.find(slice.home->shard);
         if (entry != reservations_.end() &&
             entry->second.map_version >= std::max(slice.epoch, base.pool_epoch)) {
+          reported_ranges.push_back({slice.first_key, slice.last_key});
           continue;
         }
       } else if (slice.retained.empty()) {

@@ -3,7 +3,7 @@
 
 #include <deque>
 #include <map>
-#include <set>
+#include <vector>
 
 #include "pool/surplus_replicas.hpp"
 #include "wire/messenger.hpp"
@@ -24,8 +24,8 @@ class ReservationTable {
   void handle_close(ChannelId channel_id);
   void handle_map(const ClusterMap* previous);
   void handle_tick();
-  // Runs after each batch of events, and has the first waiter repeat its demand once that fits.
-  void notify_first_waiter();
+  // Runs after each batch of events, and has the waiters repeat their demands once those fit.
+  void notify_waiters();
 
   // An upper bound of the blocks of volumes that the controllers may still add.
   [[nodiscard]] uint64_t count_reserved_data_blocks() const {
@@ -63,7 +63,10 @@ class ReservationTable {
   [[nodiscard]] uint64_t count_withheld_blocks() const;
   [[nodiscard]] uint64_t subtract_withheld_blocks(uint64_t block_count) const;
   [[nodiscard]] uint64_t get_soft_limit() const;
-  [[nodiscard]] bool can_grant(const PoolSpace& demand) const;
+  // Returns the number of leading waiters whose demands fit together.
+  [[nodiscard]] ptrdiff_t count_grantable_waiters() const;
+  [[nodiscard]] bool has_blocked_waiter() const;
+  [[nodiscard]] uint64_t count_held_and_demanded_blocks() const;
   // Queues or removes the sender's demand. Returns whether it is granted.
   bool update_demand(const RequestOrigin& origin, const PoolSpace& demand);
   void set_reservation(ShardId shard, const Reservation& reservation);
@@ -82,7 +85,9 @@ class ReservationTable {
   std::map<MapVersion, uint64_t> orphaned_counts_;
   Timestamp orphan_check_time_{};
   // The base slices whose replica has begun to take writes, until all their homes have reported.
-  std::set<uint32_t> unreported_indexes_;
+  // Each has the keys that are reported already: the pieces of a hot slice move so often that their
+  // reports may never all be current at once.
+  std::map<uint32_t, std::vector<KeyRange>> unreported_bases_;
   uint64_t unreported_block_count_ = 0;  // The size of the caches that have their dirty blocks.
   Timestamp withholding_end_time_{};     // Until then a home may act on an earlier restriction.
   uint64_t no_space_count_ = 0;          // At the last tick.

@@ -83,6 +83,45 @@ TEST(SpaceReservation, PayloadsOfConcurrentOverwritesWaitForEachOther) {
             "script: expected no deadlock");
 }
 
+// The payloads of a few large writes do not fit together, so demands queue up behind them.
+TEST(SpaceReservation, QueueOfDemandsEndsOnceTheyFit) {
+  ClusterOptions options = make_reservation_options();
+  options.controller_count = 12;
+  options.disk_size = 3 * kMinPoolShardCapacity;
+  const auto script = [](Scenario& scenario) {
+    for (SimulatedNode& node : scenario.get_nodes()) {
+      scenario.get_network().set_link_speed(node.get_host(), 1ms, 0);
+    }
+    uint64_t write_count = 0;
+    const auto run_writes = [&](uint64_t count) {
+      for (; count != 0; --count, ++write_count) {
+        scenario.submit(write_count % 3, kWrite,
+                        write_count % 64 * kBlocksPerExtent + write_count / 64 % 4);
+        scenario.run_for(250us);
+      }
+    };
+    const Volume cached_volume = scenario.volume;
+    scenario.use_new_volume(WritePolicy::kWriteThrough);
+    fill_to_percent(scenario, 55);
+    std::vector<RequestPointer> large_writes(12);
+    for (size_t index = 0; index < large_writes.size(); ++index) {
+      large_writes[index] = scenario.submit(index % 3, kWrite, index % 4 * 4 * kBlocksPerExtent,
+                                            4 * kBlocksPerExtent);
+    }
+    scenario.volume = cached_volume;
+    while (!std::ranges::all_of(large_writes, &HostRequest::is_complete)) run_writes(100);
+    run_writes(3000);
+    const uint64_t queued_count = test_hooks.probe_counts["pool.demand_queued"];
+    run_writes(500);
+    Scenario::require(test_hooks.probe_counts["pool.demand_queued"] == queued_count,
+                      "no queued demand");
+    scenario.finish_scenario();
+  };
+  EXPECT_EQ(run_script(script, options, 1), "");
+  EXPECT_EQ(run_script(script, options, 1, "pool.grant_all_demands_that_fit"),
+            "script: expected no queued demand");
+}
+
 TEST(SpaceReservation, WritesThatAllHashToOnePoolShardFit) {
   ClusterOptions options = make_reservation_options();
   options.pool_count = 12;

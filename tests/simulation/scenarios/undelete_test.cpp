@@ -130,6 +130,7 @@ TEST(Undelete, WritesToAFullPoolWaitForThePurgeOfTheOldestVolumeWithData) {
     scenario.get_checker().begin_volume_deletion(older_volume.id);
     scenario.run_admin_request(
         {.operation = AdminOperation::kDeleteVolumes, .names = {older_volume.name}});
+    scenario.refresh_host_maps();
     scenario.write(0, 0, 8);
     delete_volume(scenario, newer_volume);
     for (uint64_t block = 8; block < kBlocksPerExtent; block += 8) scenario.write(0, block, 8);

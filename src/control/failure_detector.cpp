@@ -5,7 +5,9 @@
 #include <set>
 
 #include "base/hash.hpp"
+#include "base/test_hooks.hpp"
 #include "control/node_selection.hpp"
+#include "map/move_transitions.hpp"
 
 namespace symblock {
 namespace {
@@ -22,8 +24,20 @@ constexpr int kMaxTimeout = 4;
 
 constexpr int kRoundTripFactor = 4;
 constexpr int kLastControllerCost = 2;
+// That many failed machines of a domain in which no node answers are evidence against all of it.
+constexpr size_t kMinDomainFailureMachineCount = 2;
+
+bool has_only_copy(const ClusterMap& map, NodeId node) {
+  return std::ranges::any_of(map.get_slices(), [node](const Slice& slice) {
+    return slice.may_be_dirty && !slice.mirror && slice.syncing && slice.home &&
+           slice.home->shard.node == node;
+  });
+}
 
 }  // namespace
+
+FailureDetector::FailureDetector(const ControlOptions& options)
+    : options_(options), ended_silence_(kHistoryPeriod * options.failure_timeout, {}) {}
 
 // Follows the median peer, so that one node's delays do not postpone its own eviction.
 void FailureDetector::update_timeout() {
@@ -70,8 +84,7 @@ void FailureDetector::monitor_domains_of_late_neighbors() {
   }
   for (const auto& [id, peer] : peers_) {
     if (domains.empty()) return;
-    if (peer.has_replied && !has_failed(peer, min_silence))
-      domains.erase(map_->find_node(id)->failure_domain);
+    if (has_answered_within(peer, min_silence)) domains.erase(map_->find_node(id)->failure_domain);
   }
   for (const auto& [id, node] : *map_->nodes) {
     if (domains.contains(node.failure_domain)) monitor_node(id, timeout_);
@@ -145,6 +158,11 @@ void FailureDetector::record_reply(NodeId node, HeartbeatReply reply, Duration r
   if (position == peers_.end()) return;
   Peer& peer = position->second;
   if (peer.has_replied && is_suspect(peer)) record_late_link(node);
+  // A stall of the peer's shards says nothing about the network.
+  if (peer.has_replied) {
+    ended_silence_.record_delay(
+        now_ - peer.progress_time - std::chrono::microseconds(peer.reply.stall_microseconds), now_);
+  }
   peer.progress_time = now_ - std::chrono::microseconds(reply.stall_microseconds);
   peer.round_trip.record_delay(round_trip, now_);
   peer.is_refused = false;
@@ -207,9 +225,13 @@ bool FailureDetector::has_failed(const Peer& peer, Duration timeout) const {
   return (peer.is_refused && !is_cluster_stopped_) || get_silence(peer) >= timeout;
 }
 
+// Unlike has_failed, it excuses no congestion.
+bool FailureDetector::has_answered_within(const Peer& peer, Duration period) const {
+  return peer.has_replied && !has_failed(peer, period) && now_ - peer.progress_time < period;
+}
+
 bool FailureDetector::is_responsive(const Peer& peer) const {
-  return peer.has_replied && !has_failed(peer, timeout_ / 2) &&
-         now_ - peer.progress_time < timeout_ / 2;
+  return has_answered_within(peer, timeout_ / 2);
 }
 
 // Observers last heard from a failed node up to one heartbeat interval apart.
@@ -369,7 +391,61 @@ std::optional<Eviction> FailureDetector::choose_stall_eviction(NodeId node,
       map_->list_up_nodes(NodeRole::kPool).size() <= 2) {
     return std::nullopt;
   }
+  if (is_postponed_by_repair(eviction, peer.last_report_time - *peer.first_report_time))
+    return std::nullopt;
   return eviction;
+}
+
+// On a lossy network, some of a large cluster's thousands of links always exceed a fixed timeout.
+Duration FailureDetector::get_link_timeout() const {
+  const Duration min_timeout = timeout_ * 3 / 2;
+  if (!options_.is_timeout_adaptive || !is_rule_enabled("control.adapt_link_timeout"))
+    return min_timeout;
+  return std::clamp(kRoundTripFactor * ended_silence_.get_peak(), min_timeout,
+                    kStallTimeout * timeout_);
+}
+
+// A repair congests every link, and an eviction would make the node's unmirrored slices offline.
+bool FailureDetector::is_postponed_by_repair(const Eviction& eviction, Duration duration) const {
+  if (duration >= kAmbiguousStallTimeout * timeout_ ||
+      !is_rule_enabled("control.spare_links_in_repair"))
+    return false;
+  return has_only_copy(*map_, eviction.node) ||
+         (duration < kStallTimeout * timeout_ && has_repair_copies(*map_));
+}
+
+// On a network without long silences, this adds nothing to the timeout.
+bool FailureDetector::is_spared_for_only_copy(NodeId node, const Peer& peer) const {
+  const Duration timeout =
+      std::min(kRoundTripFactor * ended_silence_.get_peak(), kAmbiguousStallTimeout * timeout_);
+  return options_.is_timeout_adaptive && timeout > timeout_ && !has_failed(peer, timeout) &&
+         has_only_copy(*map_, node) && is_rule_enabled("control.spare_only_copy");
+}
+
+// Each observer has its own timeout and excuses congestion by itself, so waiting for a second
+// observer of every node would spread a large domain's eviction over seconds.
+void FailureDetector::add_rest_of_failed_domains(std::vector<Eviction>& evictions) const {
+  std::map<std::string_view, std::set<std::string_view>> failed_machines;
+  for (const Eviction& eviction : evictions) {
+    const Node& node = *map_->find_node(eviction.node);
+    failed_machines[node.failure_domain].insert(node.control_endpoint.host);
+  }
+  std::erase_if(failed_machines, [](const auto& entry) {
+    return entry.second.size() < kMinDomainFailureMachineCount;
+  });
+  for (const auto& [id, peer] : peers_) {
+    if (failed_machines.empty()) return;
+    if (is_responsive(peer) || count_observations(id).responsive_count != 0) {
+      failed_machines.erase(map_->find_node(id)->failure_domain);
+    }
+  }
+  for (const auto& [id, peer] : peers_) {
+    if (failed_machines.contains(map_->find_node(id)->failure_domain) &&
+        now_ - peer.progress_time >= timeout_ / 2 &&
+        std::ranges::count(evictions, id, &Eviction::node) == 0) {
+      evictions.push_back(make_eviction(id, 0, "is silent, like its whole failure domain"));
+    }
+  }
 }
 
 bool FailureDetector::is_in_minority(std::span<const NodeId> suspects) const {
@@ -384,11 +460,11 @@ std::vector<Eviction> FailureDetector::list_evictions() const {
   const bool should_defer = is_in_minority(suspects);
   std::vector<Eviction> evictions;
   std::vector<NodeId> corroborated_nodes;
-  std::optional<NodeId> unreachable_node;
+  std::optional<Eviction> link_eviction;
   for (const NodeId id : suspects) {
     const Peer& peer = peers_.at(id);
     const bool is_overdue = get_silence(peer) >= kMinorityTimeout * timeout_;
-    if (should_defer && !is_overdue) continue;
+    if ((should_defer && !is_overdue) || is_spared_for_only_copy(id, peer)) continue;
     // An observer in this domain shares its congestion or partition, so it counts as a last resort.
     const Observations observations = count_observations(id);
     const uint32_t failed_count =
@@ -402,16 +478,18 @@ std::vector<Eviction> FailureDetector::list_evictions() const {
       } else {
         corroborated_nodes.push_back(id);
       }
-    } else if (observations.responsive_count != 0 && get_silence(peer) >= timeout_ * 3 / 2 &&
-               is_link_in_use(peer)) {
-      unreachable_node = unreachable_node.value_or(id);
+    } else if (observations.responsive_count != 0 && get_silence(peer) >= get_link_timeout() &&
+               is_link_in_use(peer) && !link_eviction) {
+      link_eviction = choose_link_eviction(id);
+      if (is_postponed_by_repair(*link_eviction, get_silence(peer))) link_eviction.reset();
     }
   }
   for (const NodeId id : corroborated_nodes) {
     if (is_domain_failing(id, evictions)) evictions.push_back(make_eviction(id, 0, "is silent"));
   }
+  if (is_rule_enabled("control.evict_whole_domain")) add_rest_of_failed_domains(evictions);
   if (!evictions.empty()) return is_eviction_due(evictions) ? evictions : std::vector<Eviction>();
-  if (unreachable_node) return {choose_link_eviction(*unreachable_node)};
+  if (link_eviction) return {*link_eviction};
   for (const auto& [id, peer] : peers_) {
     if (const auto eviction = choose_stall_eviction(id, peer)) return {*eviction};
   }

@@ -28,7 +28,7 @@ inline constexpr int kCongestionPeriod = 3;
 
 class FailureDetector {
  public:
-  explicit FailureDetector(const ControlOptions& options) : options_(options) {}
+  explicit FailureDetector(const ControlOptions& options);
 
   // `running_time` excludes the periods in which this process did not run.
   void set_time(Timestamp running_time);
@@ -99,12 +99,19 @@ class FailureDetector {
     return now_ - std::max(peer.progress_time, peer.congestion_end);
   }
   [[nodiscard]] bool has_failed(const Peer& peer, Duration timeout) const;
+  [[nodiscard]] bool has_answered_within(const Peer& peer, Duration period) const;
   [[nodiscard]] bool is_responsive(const Peer& peer) const;
   static bool is_link_in_use(const Peer& peer) {
     return peer.is_neighbor || peer.first_report_time;
   }
   [[nodiscard]] bool is_suspect(const Peer& peer) const;
   [[nodiscard]] Observations count_observations(NodeId node) const;
+  // Returns the silence after which the link to a node that others hear counts as broken.
+  [[nodiscard]] Duration get_link_timeout() const;
+  // `duration` is how long the link that causes `eviction` has been silent or stalled.
+  [[nodiscard]] bool is_postponed_by_repair(const Eviction& eviction, Duration duration) const;
+  [[nodiscard]] bool is_spared_for_only_copy(NodeId node, const Peer& peer) const;
+  void add_rest_of_failed_domains(std::vector<Eviction>& evictions) const;
   [[nodiscard]] bool is_in_minority(std::span<const NodeId> suspects) const;
   [[nodiscard]] bool is_domain_failing(NodeId node, std::span<const Eviction> evictions) const;
   [[nodiscard]] Eviction make_eviction(NodeId node, NodeId peer, std::string_view reason) const;
@@ -129,6 +136,7 @@ class FailureDetector {
   std::vector<NodeId> neighbors_;
   std::map<NodeId, Peer> peers_;
   LinkHistory history_;
+  PeakDelay ended_silence_;  // The intervals between two replies of any one peer.
 };
 
 }  // namespace symblock

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/test_hooks.hpp"
 #include "map/drain_transitions.hpp"
 
 namespace symblock {
@@ -45,6 +46,7 @@ ControlContext::ControlContext(Reactor& reactor, MapStore& store, MapDatabase& d
 void ControlContext::handle_tick() {
   const Duration elapsed = reactor.get_time() - std::exchange(tick_time_, reactor.get_time());
   running_time_ += std::min(elapsed, kMaxCountedTicks * options.tick_interval);
+  proposer.set_planner(get_map() != nullptr && is_planner());
   for (size_t index = 0; index < metrics.size(); ++index) {
     const uint64_t count = metrics[index].progress_count;
     ShardProgress& progress = shard_progress_[index];
@@ -97,8 +99,8 @@ bool ControlContext::can_rely_on_planner() const {
 
 void ControlContext::record_planner_state(bool is_stalled) {
   planner_expiry_time_ = running_time_;
-  if (!is_stalled)
-    planner_expiry_time_ += kPlannerTimeout * options.planner.balancer.round_interval;
+  if (is_stalled) return record_probe("control.planner_stalled");
+  planner_expiry_time_ += kPlannerTimeout * options.planner.balancer.round_interval;
 }
 
 Channel& ControlContext::get_channel(NodeId id) {

@@ -15,7 +15,13 @@
 namespace symblock {
 namespace {
 
-constexpr uint32_t kMaxBackoffExponent = 5;
+constexpr uint32_t kMaxBackoffExponent = 16;
+// The limit of the back-off window, in ticks. In a large cluster it grows with the node count, so
+// that the database's load is bounded even if every node has a proposal.
+constexpr int64_t kMinBackoffLimit = 16;
+constexpr int64_t kNodesPerBackoffTick = 2;
+// A larger cluster lengthens the interval between a node's polls.
+constexpr int64_t kMaxPollsPerInterval = 32;
 // One request to each member of a three-member database.
 constexpr uint32_t kReportedFailureCount = 3;
 constexpr int kProposalStallTimeout = 10;  // In failure timeouts.
@@ -31,13 +37,22 @@ MapProposer::MapProposer(Reactor& reactor, MapStore& store, MapDatabase& databas
       incarnation_(incarnation) {}
 
 void MapProposer::propose(Transition transition, Urgency urgency, Callback callback) {
-  proposals_.push_back({std::move(transition), urgency, std::move(callback), reactor_.get_time()});
+  if (proposals_.empty()) unanswered_proposal_time_ = reactor_.get_time();
+  proposals_.push_back({std::move(transition), urgency, std::move(callback)});
 }
 
 bool MapProposer::is_stalled() const {
-  const Timestamp start_time =
-      proposals_.empty() ? read_time_ : std::min(read_time_, proposals_.front().start_time);
-  return reactor_.get_time() - start_time > kProposalStallTimeout * options_.failure_timeout;
+  const Timestamp now = reactor_.get_time();
+  return now - std::min(unanswered_read_time_.value_or(now),
+                        unanswered_proposal_time_.value_or(now)) >
+         kProposalStallTimeout * options_.failure_timeout;
+}
+
+int64_t MapProposer::get_competitor_count() const {
+  if (is_planner_) return 0;
+  const MapPointer map = store_.get_map();
+  return std::max<int64_t>(options_.expected_node_count,
+                           map == nullptr ? 0 : std::ssize(*map->nodes));
 }
 
 uint64_t MapProposer::request_read() { return ++requested_read_sequence_; }
@@ -72,11 +87,13 @@ void MapProposer::run_due_requests() {
 
 void MapProposer::read_database() {
   is_reading_ = true;
+  if (!unanswered_read_time_) unanswered_read_time_ = reactor_.get_time();
   const MapVersion known_version = store_.get_version();
   database_.read(known_version, [this, known_version, read_sequence = requested_read_sequence_](
                                     const Result<MapHistory>& history) {
     is_reading_ = false;
-    next_poll_time_ = reactor_.get_time() + options_.database_poll_interval;
+    next_poll_time_ = reactor_.get_time() + options_.database_poll_interval *
+                                                (1 + get_competitor_count() / kMaxPollsPerInterval);
     if (history) {
       read_failure_count_ = 0;
       handle_history(known_version, read_sequence, *history);
@@ -86,7 +103,9 @@ void MapProposer::read_database() {
       next_poll_time_ = reactor_.get_time();
       return;
     }
-    next_retry_time_ = reactor_.get_time() + options_.heartbeat_interval;
+    next_retry_time_ =
+        reactor_.get_time() +
+        options_.heartbeat_interval * (1 + get_competitor_count() / kMaxPollsPerInterval);
     if (database_error_.empty()) set_database_error(history.error().message);
   });
 }
@@ -98,10 +117,10 @@ void MapProposer::handle_history(MapVersion known_version, uint64_t read_sequenc
   is_synchronized_ = result && store_.get_version() >= history.head.version;
   if (!result) {
     record_probe("control.database_refused");
-    next_retry_time_ = next_poll_time_;
+    next_retry_time_ = reactor_.get_time() + options_.database_poll_interval;
   } else if (is_synchronized_) {
     completed_read_sequence_ = read_sequence;
-    read_time_ = reactor_.get_time();
+    unanswered_read_time_.reset();
     if (!is_appending_) resolve_append();
   }
 }
@@ -178,6 +197,10 @@ void MapProposer::append_delta(MapHead base, const ByteVector& delta,
 void MapProposer::handle_append(AppendOutcome outcome, const ByteVector& delta) {
   is_appending_ = false;
   if (outcome == AppendOutcome::kUnknown) record_probe("control.append_unknown");
+  // A conflict shows that the database is usable, and more proposers would only add conflicts.
+  if (outcome == AppendOutcome::kConflict && !proposals_.empty()) {
+    unanswered_proposal_time_ = reactor_.get_time();
+  }
   if (outcome == AppendOutcome::kCommitted) {
     // Fails if a peer has meanwhile supplied another history, which the next read then reports.
     is_synchronized_ = store_.apply_update(delta).has_value();
@@ -186,7 +209,10 @@ void MapProposer::handle_append(AppendOutcome outcome, const ByteVector& delta) 
     is_synchronized_ = store_.get_version() >= batch_head_.version;
     should_read_before_retry_ = !is_synchronized_;
     conflict_count_ = std::min(conflict_count_ + 1, kMaxBackoffExponent);
-    const uint64_t window = (options_.tick_interval * (1 << conflict_count_) / 2).count();
+    const int64_t tick_count =
+        std::min(int64_t{1} << (conflict_count_ - 1),
+                 std::max(kMinBackoffLimit, get_competitor_count() / kNodesPerBackoffTick));
+    const uint64_t window = (options_.tick_interval * tick_count).count();
     next_batch_time_ = reactor_.get_time() + Duration(reactor_.generate_random() % (window + 1));
   }
   resolve_append();
@@ -209,6 +235,8 @@ void MapProposer::complete_proposals(size_t count) {
     proposals_.pop_front();
     if (proposal.callback) proposal.callback(proposal.result);
   }
+  unanswered_proposal_time_.reset();
+  if (!proposals_.empty()) unanswered_proposal_time_ = reactor_.get_time();
 }
 
 void MapProposer::store_snapshot() {

@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <functional>
+#include <optional>
 #include <string>
 
 #include "control/control_options.hpp"
@@ -31,6 +32,9 @@ class MapProposer {
   void propose(Transition transition, Urgency urgency, Callback callback = {});
   // Holds the batched proposals for `duration`, so that they do not conflict with another node's.
   void defer_batches(Duration duration) { deferral_end_time_ = reactor_.get_time() + duration; }
+  // The planner commits for all nodes, so its back-off and its polls do not slow down as they grow
+  // in number.
+  void set_planner(bool is_planner) { is_planner_ = is_planner; }
   // Starts the database requests that are due. Call it after each batch of events.
   void run_due_requests();
 
@@ -44,7 +48,8 @@ class MapProposer {
   [[nodiscard]] bool has_read_database() const { return completed_read_sequence_ != 0; }
   // The newest version that this proposer created.
   [[nodiscard]] MapVersion get_committed_version() const { return committed_version_; }
-  // Whether a proposal or a read has waited so long that other nodes should not rely on this one.
+  // Whether the proposals or the reads have had no answer for so long that other nodes should not
+  // rely on this one.
   [[nodiscard]] bool is_stalled() const;
   [[nodiscard]] MapDatabase& get_database() const { return database_; }
   // Why the database cannot be used. Empty if it can.
@@ -55,10 +60,11 @@ class MapProposer {
     Transition transition;
     Urgency urgency{};
     Callback callback;
-    Timestamp start_time{};
     Result<void> result;  // Of the newest run.
   };
 
+  // Returns the number of nodes among which this one shares the database, or 0 for the planner.
+  [[nodiscard]] int64_t get_competitor_count() const;
   void read_database();
   void handle_history(MapVersion known_version, uint64_t read_sequence, const MapHistory& history);
   Result<void> apply_history(MapVersion known_version, const MapHistory& history);
@@ -80,6 +86,7 @@ class MapProposer {
   std::deque<Proposal> proposals_;
   size_t batch_size_ = 0;  // The leading proposals that the newest append includes.
   MapHead batch_head_;     // What that append would create; all zeros once it is resolved.
+  bool is_planner_ = false;
   bool is_appending_ = false;
   bool is_reading_ = false;
   bool is_synchronized_ = false;  // The store is not known to be behind the database.
@@ -92,7 +99,9 @@ class MapProposer {
   uint64_t requested_read_sequence_ = 1;
   uint64_t completed_read_sequence_ = 0;
   MapVersion committed_version_ = 0;
-  Timestamp read_time_{};  // Of the newest successful read.
+  // Since when no read has succeeded, and since when no proposal has ended or had a conflict.
+  std::optional<Timestamp> unanswered_read_time_;
+  std::optional<Timestamp> unanswered_proposal_time_;
   Timestamp next_batch_time_{};
   Timestamp deferral_end_time_{};
   Timestamp next_retry_time_{};

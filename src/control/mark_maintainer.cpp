@@ -65,7 +65,9 @@ void MarkMaintainer::handle_tick() {
       now >= next_collection_time_ && !context_.can_rely_on_planner()) {
     collect_stored_versions();
   }
-  if (!unconfirmed_ids_.empty() && now >= next_confirmation_time_) confirm_controllers();
+  if ((!unconfirmed_ids_.empty() || !confirming_ids_.empty()) && now >= next_confirmation_time_) {
+    confirm_controllers();
+  }
   sole_writers_.handle_tick();
   const bool has_changes =
       sole_writers_.has_changes() || !requested_ids_.empty() || !idle_ids_.empty() ||
@@ -86,17 +88,26 @@ void MarkMaintainer::forward_written_volumes() {
 // declared after the new mark, and so affect a volume that had no data in the cache.
 void MarkMaintainer::confirm_controllers() {
   next_confirmation_time_ = Timestamp::max();
-  const auto handle_replies = [this, ids = std::exchange(unconfirmed_ids_, {})](
-                                  const std::vector<NodeMetrics>& replies) {
-    const bool is_confirmed =
-        std::ranges::includes(replies, list_up_node_ids(*context_.get_map(), NodeRole::kController),
-                              {}, &NodeMetrics::node) ||
-        !is_rule_enabled("control.confirm_before_marking");
-    (is_confirmed ? requested_ids_ : unconfirmed_ids_).insert(ids.begin(), ids.end());
+  if (confirming_ids_.empty()) {
+    confirming_ids_ = std::exchange(unconfirmed_ids_, {});
+    confirmed_nodes_.clear();
+  }
+  const auto handle_replies = [this](const std::vector<NodeMetrics>& replies) {
+    for (const NodeMetrics& reply : replies) confirmed_nodes_.insert(reply.node);
+    if (list_unconfirmed_controllers().empty() ||
+        !is_rule_enabled("control.confirm_before_marking")) {
+      requested_ids_.merge(std::exchange(confirming_ids_, {}));
+    }
     next_confirmation_time_ = context_.get_running_time() + context_.options.mark_interval;
   };
-  collector_.collect_metrics(list_up_node_ids(*context_.get_map(), NodeRole::kController),
-                             handle_replies);
+  collector_.collect_metrics(list_unconfirmed_controllers(), handle_replies);
+}
+
+// In a large cluster some controller is late in nearly every round, so the answers accumulate.
+std::vector<NodeId> MarkMaintainer::list_unconfirmed_controllers() const {
+  std::vector<NodeId> ids = list_up_node_ids(*context_.get_map(), NodeRole::kController);
+  std::erase_if(ids, [this](NodeId id) { return confirmed_nodes_.contains(id); });
+  return ids;
 }
 
 void MarkMaintainer::find_idle_volumes() {

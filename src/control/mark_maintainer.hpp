@@ -30,6 +30,7 @@ class MarkMaintainer {
  private:
   void forward_written_volumes();
   void confirm_controllers();
+  [[nodiscard]] std::vector<NodeId> list_unconfirmed_controllers() const;
   void find_idle_volumes();
   void collect_stored_versions();
   void schedule_next_proposal(bool has_committed);
@@ -44,6 +45,9 @@ class MarkMaintainer {
   std::map<VolumeId, Timestamp> write_times_;
   // They need a mark, once every controller has answered a request that follows their report.
   std::set<VolumeId> unconfirmed_ids_;
+  // Those for which the requests have begun, and the controllers that have answered since.
+  std::set<VolumeId> confirming_ids_;
+  std::set<NodeId> confirmed_nodes_;
   // The inputs of the next proposal.
   std::set<VolumeId> requested_ids_;
   std::set<VolumeId> idle_ids_;

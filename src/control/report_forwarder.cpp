@@ -12,6 +12,13 @@ namespace {
 constexpr size_t kMaxReportsPerMessage = 256;
 constexpr int kResendInterval = 2;  // In failure timeouts.
 
+// Homes wait for a confirmation before they use the pool.
+Urgency get_urgency(const std::vector<SliceReport>& reports) {
+  return std::ranges::count(reports, SliceStep::kConfirmation, &SliceReport::step) != 0
+             ? Urgency::kImmediate
+             : Urgency::kBatched;
+}
+
 }  // namespace
 
 void ReportForwarder::submit_reports(std::vector<SliceReport> reports) {
@@ -23,7 +30,10 @@ void ReportForwarder::submit_reports(std::vector<SliceReport> reports) {
       return make_error(EAGAIN, "the planner commits the reports");
     return apply_reports(editor);
   };
-  context_.proposer.propose(transition, Urgency::kBatched,
+  const Urgency urgency = context_.get_map() != nullptr && context_.is_planner()
+                              ? get_urgency(reports)
+                              : Urgency::kBatched;
+  context_.proposer.propose(transition, urgency,
                             [this, reports = std::move(reports)](const Result<void>& result) {
                               if (!result && result.error().code == EAGAIN) submit_reports(reports);
                             });
@@ -38,13 +48,17 @@ void ReportForwarder::send_reports(std::vector<SliceReport> reports) {
     send_encoded(channel, MessageType::kSliceReports,
                  SliceReports{{std::exchange(first, last), last}});
   }
+  // A shard repeats its newest usage by itself, which an older one must not replace.
+  std::erase_if(reports,
+                [](const SliceReport& report) { return report.step == SliceStep::kPoolUsage; });
   const Duration interval = kResendInterval * context_.options.failure_timeout;
   forwarded_.push_back(
       {context_.get_running_time() + interval, planner, channel.get_id(), std::move(reports)});
 }
 
 void ReportForwarder::handle_reports(std::vector<SliceReport> reports) {
-  context_.proposer.propose(make_report_transition(std::move(reports)), Urgency::kBatched);
+  const Urgency urgency = get_urgency(reports);
+  context_.proposer.propose(make_report_transition(std::move(reports)), urgency);
 }
 
 void ReportForwarder::handle_tick() {

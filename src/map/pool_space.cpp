@@ -59,8 +59,11 @@ Transition make_usage_transition(ShardId shard, PoolUsage usage) {
       return make_error(ESTALE, "node {} is down", shard.node);
     }
     Node node = *editor.get_map().find_node(shard.node);
+    if (shard.index >= node.shard_count || get_shard_usage(node, shard.index) == usage) {
+      return make_error(ESTALE, "shard {} of node {} has no new usage", shard.index, shard.node);
+    }
     node.shard_usages.resize(node.shard_count);
-    node.shard_usages.at(shard.index) = usage;
+    node.shard_usages[shard.index] = usage;
     editor.put_node(node);
     return {};
   };

@@ -32,7 +32,8 @@ bool raise_sequence_numbers(MapEditor& editor, NodeId id, const SequenceRecord& 
 Transition make_sequence_number_transition(ShardId shard, SequenceNumber number) {
   return [=](MapEditor& editor) -> Result<void> {
     const Node* node = editor.get_map().find_node(shard.node);
-    if (node != nullptr && node->start_version == number.start_version) {
+    if (node != nullptr && node->start_version == number.start_version &&
+        shard.index < node->shard_count) {
       SequenceRecord record{node->incarnation, std::vector<SequenceNumber>(shard.index + 1)};
       record.numbers.back() = number;
       if (raise_sequence_numbers(editor, shard.node, record)) return {};

@@ -3,13 +3,16 @@
 #include <cerrno>
 
 #include "map/move_transitions.hpp"
+#include "map/pool_space.hpp"
 #include "map/resize_transitions.hpp"
+#include "map/rollback.hpp"
 #include "map/slice_transitions.hpp"
 
 namespace symblock {
 
 bool apply_report(MapEditor& editor, const SliceReport& report) {
-  const auto& [step, first_key, epoch, next_epoch, marker_version, pool_shard, replicas] = report;
+  const auto& [step, first_key, epoch, next_epoch, marker_version, pool_shard, replicas,
+               sequence_number, usage] = report;
   switch (step) {
     case SliceStep::kCopy:
       return make_in_sync_transition(first_key, epoch)(editor).has_value();
@@ -25,6 +28,12 @@ bool apply_report(MapEditor& editor, const SliceReport& report) {
       return make_resumption_transition(first_key, epoch, marker_version)(editor).has_value();
     case SliceStep::kCatchUp:
       return make_caught_up_transition(pool_shard, replicas)(editor).has_value();
+    case SliceStep::kConfirmation:
+      return make_confirmation_transition(replicas)(editor).has_value();
+    case SliceStep::kSequenceNumber:
+      return make_sequence_number_transition(pool_shard, sequence_number)(editor).has_value();
+    case SliceStep::kPoolUsage:
+      return make_usage_transition(pool_shard, usage)(editor).has_value();
   }
   return false;
 }
@@ -34,7 +43,7 @@ Transition make_report_transition(std::vector<SliceReport> reports) {
     bool has_success = false;
     for (const SliceReport& report : reports) has_success |= apply_report(editor, report);
     if (has_success) return {};
-    return make_error(ESTALE, "all {} reported slices have changed", reports.size());
+    return make_error(ESTALE, "all {} reports are obsolete", reports.size());
   };
 }
 

@@ -1,5 +1,5 @@
-// The steps that only a slice's home or pool replica can declare finished. Unlike a Transition, a
-// report can be sent to another node.
+// The map changes that many shards request at the same time, each from its own knowledge. Unlike a
+// Transition, a report can be sent to another node.
 #pragma once
 
 #include <cstdint>
@@ -10,7 +10,18 @@
 
 namespace symblock {
 
-enum class SliceStep : uint8_t { kCopy, kSplit, kMerge, kCleaning, kResumption, kCatchUp, kSwap };
+enum class SliceStep : uint8_t {
+  kCopy,
+  kSplit,
+  kMerge,
+  kCleaning,
+  kResumption,
+  kCatchUp,
+  kSwap,
+  kConfirmation,
+  kSequenceNumber,
+  kPoolUsage
+};
 
 struct SliceReport {
   SliceStep step{};
@@ -18,15 +29,17 @@ struct SliceReport {
   MapVersion epoch = 0;
   MapVersion next_epoch = 0;        // Of the next slice, for kMerge.
   WriteVersion marker_version = 0;  // For kResumption: the newest shutdown marker that it voids.
-  // kCatchUp has only these.
+  // The steps that concern the pool have only these.
   ShardId pool_shard;
-  std::vector<ReplicaReport> replicas;
+  std::vector<ReplicaReport> replicas;  // For kCatchUp and kConfirmation.
+  SequenceNumber sequence_number;
+  PoolUsage usage;
 };
 
-// Returns false, without an edit, if the slice no longer has the report's epoch.
+// Returns false, without an edit, if the report is obsolete.
 bool apply_report(MapEditor& editor, const SliceReport& report);
 
-// Applies the reports whose slices still have their epoch, and fails if none does.
+// Applies the reports that are not obsolete, and fails if all are.
 Transition make_report_transition(std::vector<SliceReport> reports);
 
 }  // namespace symblock

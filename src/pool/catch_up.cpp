@@ -69,8 +69,9 @@ void CatchUp::confirm_sole_replicas() {
     replicas.push_back({index, base.pool_epoch});
     return true;
   });
-  if (!replicas.empty())
-    context_.control.propose(make_confirmation_transition(std::move(replicas)));
+  if (replicas.empty()) return;
+  context_.control.report_slices(
+      {{.step = SliceStep::kConfirmation, .replicas = std::move(replicas)}});
 }
 
 void CatchUp::handle_tick() {

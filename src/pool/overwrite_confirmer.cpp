@@ -72,7 +72,8 @@ void OverwriteConfirmer::propose_marks() {
   if (replicas.empty()) return;
   record_probe("pool.mark_before_release");
   next_proposal_time_ = now + context_.options.failure_timeout;
-  context_.control.propose(make_confirmation_transition(std::move(replicas)));
+  context_.control.report_slices(
+      {{.step = SliceStep::kConfirmation, .replicas = std::move(replicas)}});
 }
 
 void OverwriteConfirmer::confirm_urgent_batch() {

@@ -59,7 +59,8 @@ void UsageReporter::handle_tick() {
        get_largest_change(recorded, usage, small_count) > get_tolerance()) &&
       is_rule_enabled("pool.report_usage")) {
     record_probe("pool.usage_reported");
-    context_.control.propose(make_usage_transition(shard, std::move(usage)));
+    context_.control.report_slices(
+        {{.step = SliceStep::kPoolUsage, .pool_shard = shard, .usage = std::move(usage)}});
   }
 }
 

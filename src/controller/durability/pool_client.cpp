@@ -187,7 +187,7 @@ void PoolClient::confirm_sole_replica(RoutingKey key) {
   link.get_channel()->send(MessageType::kPoolPing, PoolPingRequest{next_tag_});
   const auto handle_ping_reply = [this, report](PoolStatus status, ByteSpan) {
     if (status == PoolStatus::kOk) {
-      control_.propose(make_confirmation_transition({report}));
+      control_.report_slices({{.step = SliceStep::kConfirmation, .replicas = {report}}});
     } else {
       confirmation_epochs_.erase(report.base_index);
     }

@@ -54,7 +54,9 @@ void PoolSequenceTable::handle_map(const ClusterMap& map, ControlPort& control) 
     if (node.start_version == entry.number.start_version) {
       if (!node.is_up && !std::exchange(entry.is_proposed, true) &&
           is_rule_enabled("record_sequence_of_replies")) {
-        control.propose(make_sequence_number_transition(shard, entry.number));
+        control.report_slices({{.step = SliceStep::kSequenceNumber,
+                                .pool_shard = shard,
+                                .sequence_number = entry.number}});
       }
     } else if (std::exchange(entry.checked_start_version, node.start_version) !=
                    node.start_version ||

@@ -130,6 +130,7 @@ void MemoryDatabase::reseed(const ClusterMap& map) {
 
 AppendOutcome MemoryDatabase::append(MapHead expected, MapHead next, const ByteVector& delta) {
   appended_bytes_ += delta.size();
+  ++append_count_;
   if (contents_.head != expected) return AppendOutcome::kConflict;
   contents_.head = next;
   contents_.deltas[next.version] = delta;
@@ -137,7 +138,8 @@ AppendOutcome MemoryDatabase::append(MapHead expected, MapHead next, const ByteV
   return AppendOutcome::kCommitted;
 }
 
-MapHistory MemoryDatabase::read(MapVersion known_version) const {
+MapHistory MemoryDatabase::read(MapVersion known_version) {
+  ++read_count_;
   MapHistory history{contents_.head};
   if (contents_.snapshot_version > known_version && !contents_.deltas.contains(known_version + 1)) {
     history.snapshot = contents_.snapshot;

@@ -46,6 +46,8 @@ class MemoryDatabase {
   void reseed(const ClusterMap& map);
   // Of all appends that have arrived, also of those that conflicted.
   [[nodiscard]] uint64_t get_appended_bytes() const { return appended_bytes_; }
+  [[nodiscard]] uint64_t get_append_count() const { return append_count_; }
+  [[nodiscard]] uint64_t get_read_count() const { return read_count_; }
   void set_commit_observer(CommitObserver observer) { commit_observer_ = std::move(observer); }
 
   // This object outlives the client.
@@ -55,12 +57,14 @@ class MemoryDatabase {
   class Client;
 
   AppendOutcome append(MapHead expected, MapHead next, const ByteVector& delta);
-  [[nodiscard]] MapHistory read(MapVersion known_version) const;
+  MapHistory read(MapVersion known_version);
 
   World& world_;
   DatabaseOptions options_;
   Contents contents_;
   uint64_t appended_bytes_ = 0;
+  uint64_t append_count_ = 0;
+  uint64_t read_count_ = 0;
   CommitObserver commit_observer_;
 };
 

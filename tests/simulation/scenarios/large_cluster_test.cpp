@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "control/map_announcement.hpp"
+#include "map/pool_placement.hpp"
 #include "simulation/scenarios/scenario.hpp"
 
 namespace symblock::simulation {
@@ -53,6 +54,32 @@ void run_with_fault(const std::function<void(Scenario&, const ClusterMap&)>& inj
     scenario.get_network().heal();
     scenario.start_all();
     run_load(scenario, 3 * kFailureTimeout);
+    scenario.finish_scenario();
+  };
+  EXPECT_EQ(run_script(script, options, 1), "");
+}
+
+// Each pool node confirms its replicas, and each controller records the evicted disk's replies.
+TEST(LargeCluster, PlannerCommitsTheReportsThatFollowAPoolEviction) {
+  ClusterOptions options{.controller_count = kMachineCount, .pool_count = kMachineCount};
+  options.has_shared_maps = true;
+  options.control.base_slice_count = 512;
+  options.control.pool_replica_count = 3;
+  const auto script = [](Scenario& scenario) {
+    run_load(scenario, 3 * kFailureTimeout);
+    SimulatedNode& replica = scenario.get_replica(0);
+    replica.kill();
+    scenario.wait_for_eviction(replica);
+    const uint64_t append_count = scenario.get_environment().database.get_append_count();
+    Scenario::require(scenario.run_until(
+                          [&] {
+                            return std::ranges::none_of(
+                                scenario.get_map()->base_slices,
+                                [](const auto& base) { return is_placement_unconfirmed(*base); });
+                          },
+                          10 * kFailureTimeout),
+                      "all confirmations");
+    EXPECT_LE(scenario.get_environment().database.get_append_count() - append_count, 12);
     scenario.finish_scenario();
   };
   EXPECT_EQ(run_script(script, options, 1), "");

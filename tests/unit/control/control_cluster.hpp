@@ -49,6 +49,7 @@ class TestNode {
   Duration busy_time_per_tick{};  // A tick takes 20 ms.
   bool has_unfinished_write = false;
   bool has_unstored_volume = false;
+  bool has_unfinished_copy = false;  // The shard then reports no slice.
   bool has_datagrams = true;
   std::vector<NodeId> awaited_nodes;  // The shard reports these nodes as unresponsive.
   LinkLatencies latencies;            // The shard reports these at each tick.
@@ -81,7 +82,7 @@ class TestNode {
         std::exchange(handled_version_, map->version) == map->version) {
       return;
     }
-    if (auto reports = list_slice_reports(*map, *entry); !reports.empty()) {
+    if (auto reports = list_slice_reports(*map, *entry); !reports.empty() && !has_unfinished_copy) {
       loop.report_slices(std::move(reports));
     }
     for (Transition& transition : list_shard_transitions(*map, *entry)) {

@@ -82,6 +82,27 @@ TEST_F(MarkMaintainerTest, WritesOnAnyControllerKeepTheMark) {
   EXPECT_EQ(get_map().version, first_version + 1);
 }
 
+TEST_F(MarkMaintainerTest, ControllersThatAreLateInTurnDoNotPreventAMark) {
+  options.failure_timeout = 2s;
+  options.mark_idle_timeout = 1h;
+  options.is_timeout_adaptive = false;
+  start_cluster();
+  create_volumes(1);
+  const std::vector<const Node*> controllers = get_map().list_up_nodes(NodeRole::kController);
+  const std::array names{controllers[1]->name, controllers[2]->name};
+  const std::string planner = controllers[0]->name;
+  // A round takes 1.1 s, and each of the two controllers misses every other one.
+  for (size_t round = 0; round < 6; ++round) {
+    network.block(names[round % 2], planner);
+    if (round == 0) nodes[planner]->loop.report_written_volumes({1});
+    world.run_for(1070ms);
+    network.unblock(names[round % 2], planner);
+    world.run_for(30ms);
+  }
+  EXPECT_EQ(count_marks(DirtyMark::kClear), 0);
+  EXPECT_THAT(evicted_names, testing::IsEmpty());
+}
+
 TEST_F(MarkMaintainerTest, ClearingAwaitsEveryHomeAndSurvivesThePlanner) {
   start_cluster();
   create_volumes(1);

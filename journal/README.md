@@ -326,6 +326,7 @@
 - [Where the time goes](where-the-time-goes.md)
 - [Deep queues and saturation against 0.1.0](saturation-regressions.md)
 - [Measuring scale, and the bottlenecks that remain](scale-measurements.md)
+- [128 controllers with 0.4.0](scale-of-0.4.0.md)
 - [What limits the rate at 1 ms](small-request-capacity.md)
 - [The comparison with Vitastor](vitastor.md)
 

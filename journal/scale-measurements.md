@@ -1,6 +1,6 @@
 # Measuring scale, and the bottlenecks that remain
 
-[Scaling](../docs/scaling.md) has the figures.
+This entry covers 0.1.0 and 0.2.0. [A later one](scale-of-0.4.0.md) covers 0.4.0.
 
 ## One benchmark on many machines
 

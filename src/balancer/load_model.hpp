@@ -10,7 +10,6 @@
 
 #include "balancer/balancer_options.hpp"
 #include "balancer/load_messages.hpp"
-#include "balancer/queue_model.hpp"
 #include "balancer/speed_model.hpp"
 
 namespace symblock {
@@ -52,8 +51,6 @@ class LoadModel {
   [[nodiscard]] const BalancerOptions& get_options() const { return options_; }
   [[nodiscard]] SpeedModel& get_speeds() { return speeds_; }
   [[nodiscard]] const SpeedModel& get_speeds() const { return speeds_; }
-  [[nodiscard]] QueueModel& get_queues() { return queues_; }
-  [[nodiscard]] const QueueModel& get_queues() const { return queues_; }
   [[nodiscard]] const Load& get_mean_total() const { return mean_total_; }
   // Whether there are too few requests to balance.
   [[nodiscard]] bool is_idle() const { return is_idle_; }
@@ -83,7 +80,6 @@ class LoadModel {
   std::vector<SliceEstimate> estimates_;  // Ordered by key.
   std::map<ShardId, float> forwarding_work_;
   SpeedModel speeds_;
-  QueueModel queues_;
   Load latest_total_;
   float latest_combined_operations_ = 0;
   Load mean_total_;

@@ -96,7 +96,6 @@ LoadTable::LoadTable(const SliceLayout& layout, const LoadModel& model)
   float serving_count = 0;
   double forwarding_work = 0;
   double total_penalty = 0;
-  double total_reduction = 0;
   for (const ShardUsage& shard : layout.get_shards()) {
     if (shard.id.index == 0) controllers_.push_back({.shard_count = 1.0 * shard.node->shard_count});
     shards_.push_back(
@@ -105,7 +104,6 @@ LoadTable::LoadTable(const SliceLayout& layout, const LoadModel& model)
     partner_count_ += shard.node->is_draining ? 0 : static_cast<double>(shard.partners.size());
     forwarding_work += traffic_factor * model.get_forwarding_work(shard.id);
     total_penalty += shard.node->is_draining ? 0 : model.get_speeds().get_penalty(shard.id);
-    total_reduction += shard.node->is_draining ? 0 : model.get_queues().get_reduction(shard.id);
   }
   serving_count = std::max(serving_count, 1.0F);
   partner_count_ /= serving_count;
@@ -123,9 +121,7 @@ LoadTable::LoadTable(const SliceLayout& layout, const LoadModel& model)
     const ShardId id = layout.get_shards()[index].id;
     const double penalty = model.get_speeds().get_penalty(id) - total_penalty / serving_count;
     const double work = traffic_factor * model.get_forwarding_work(id) * scale[kWork];
-    const double reduction = share * traffic_factor * (model.get_queues().get_reduction(id) - total_reduction / serving_count);
-    controllers_[shard.controller_index].reduction += reduction;
-    add_load({index, {reduction - share, work + reduction + share * (penalty - 1)}});
+    add_load({index, {-share, work + share * (penalty - 1)}});
     for (const size_t dimension : {kOperations, kWork}) {
       shard.deviation[dimension] = std::sqrt(shard.deviation[dimension]) * scale[dimension];
     }
@@ -223,7 +219,7 @@ LoadVector LoadTable::get_imbalance() const {
   for (const ControllerLoad& controller : controllers_) {
     for (const size_t dimension : {kOperations, kWork}) {
       ratios[dimension] =
-          std::max(ratios[dimension], 1 + (controller.excess[dimension] - controller.reduction) / controller.shard_count);
+          std::max(ratios[dimension], 1 + controller.excess[dimension] / controller.shard_count);
     }
   }
   return ratios;

@@ -109,7 +109,6 @@ class LoadTable {
     LoadVector excess{};  // The sum over its shards.
     double shard_count = 0;
     double heavy_operations = 0;  // Of the heavy slices whose home it is.
-    double reduction = 0;  // By the QueueModel. It is part of `excess`.
   };
 
   void add_slices(const LoadModel& model, const Load& idle_load, const LoadVector& scale,

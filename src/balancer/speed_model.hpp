@@ -14,9 +14,6 @@ namespace symblock {
 struct ShardActivity {
   uint64_t busy_nanoseconds = 0;
   uint64_t operation_count = 0;
-  // The reads and writes that it has answered, and their time from arrival to reply.
-  uint64_t request_count = 0;
-  uint64_t request_microseconds = 0;
 };
 
 class SpeedModel {

@@ -118,14 +118,13 @@ void LoadCollector::add_round(std::vector<NodeMetrics> metrics) {
   for (auto& [node, entry] : std::exchange(pending_metrics_, {})) {
     for (uint32_t index = 0; index < entry.shards.size(); ++index) {
       const ShardSample& sample = entry.shards[index];
-      activities[{entry.node, index}] = {sample.busy_nanoseconds, sample.host_operation_count, sample.request_count, sample.request_microseconds};
+      activities[{entry.node, index}] = {sample.busy_nanoseconds, sample.host_operation_count};
     }
     entry.load->node = entry.node;
     reports.push_back(std::move(*entry.load));
   }
   model_->add_round(*context_.get_map(), reports);
   model_->get_speeds().add_round(activities);
-  model_->get_queues().add_round(*context_.get_map(), activities);
   update_clients(volumes_, reports, &LoadReport::volumes);
   update_clients(sessions_, reports, &LoadReport::sessions);
   update_status();

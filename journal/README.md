@@ -120,6 +120,7 @@
 - [A light volume beside a heavy one](heavy-volumes.md)
 - [Rate limits of volumes](volume-limits.md)
 - [Weights, and why fair queues did not replace the credit rules](volume-weights.md)
+- [A light volume's commits beside bulk load](commits-beside-bulk-load.md)
 - [A long round trip, and a forwarder's full link](slow-paths.md)
 - [Waiting writes kept a host's memory from its other requests](host-memory-eviction.md)
 - [Long steps of shards and hosts](long-steps.md)

@@ -50,5 +50,5 @@ The target was a p99 of at most twice that alone or 2 ms, and 70% of a volume's 
 |---|---|---|---|---|---|---|
 | FUA writes per second, one at a time | 2,128 | 880 | 819 | 227 | 318 | 320 |
 
-This was not traced. The cached neighbors do not use the disk, so their part is probably the shards' batches and the shared cores. Writes in the pool have two classes and no order by volume:
+It was [traced later](commits-beside-bulk-load.md). The cached neighbors do not use the disk, so their part is probably the shards' batches and the shared cores. Writes in the pool have two classes and no order by volume:
 a commit joins the next group at once, so an order would not shorten its wait.

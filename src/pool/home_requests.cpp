@@ -13,6 +13,8 @@ namespace {
 constexpr size_t kMaxWaitingSize = size_t{128} << 20;
 // More would fill the device's queue, where they delay commits and block the submitting thread.
 constexpr size_t kMaxActiveReadCount = 32;
+// One volume's part of them while another volume commits (journal/commits-beside-bulk-load.md).
+constexpr ptrdiff_t kMaxVolumeReadCount = 8;
 // Destage that has waited this long becomes urgent, or urgent writes could overtake it forever.
 constexpr Duration kMaxDestageDelay = std::chrono::milliseconds(250);
 
@@ -89,6 +91,7 @@ bool HomeRequests::handle_write(const RequestOrigin& origin, ByteSpan body) {
       context_.send_reply(origin, PoolStatus::kChecksumMismatch);
       return true;
     }
+    if (write.is_urgent()) last_urgent_volume_ = header.volume_id;
     write.has_auxiliary_block |= is_auxiliary_block(header.first_block);
     write.first_version = std::min(write.first_version, header.version);
     if (header.is_deletion() && !is_auxiliary_block(header.first_block)) {
@@ -127,13 +130,27 @@ void HomeRequests::start_waiting_requests() {
   start_waiting_reads();
 }
 
+bool HomeRequests::can_start_read(VolumeId volume_id) const {
+  return active_read_volumes_.size() < kMaxActiveReadCount &&
+         (!context_.store.get_host_activity().has_urgent_writes() ||
+          volume_id == last_urgent_volume_ ||
+          std::ranges::count(active_read_volumes_, volume_id) < kMaxVolumeReadCount ||
+          !is_rule_enabled("pool.reads_yield_to_commits"));
+}
+
 void HomeRequests::start_waiting_reads() {
   const auto start_read = [this](const WaitingRead& read) {
     if (context_.messenger.find_channel(read.origin.channel_id) == nullptr) return;
     context_.scheduler.add_task(read_blocks(read.origin, read.request));
   };
+  while (!waiting_reads_.empty() && can_start_read(waiting_reads_.front().request.volume_id)) {
+    WaitingRead& read = waiting_reads_.pop();
+    start_read(read);
+    waiting_read_pool_.release(read);
+  }
+  // These overtake only while the first waiting read is beyond its own volume's limit.
   for (const WaitingRead& read : new_reads_) {
-    if (waiting_reads_.empty() && active_read_count_ < kMaxActiveReadCount) {
+    if (can_start_read(read.request.volume_id)) {
       start_read(read);
       continue;
     }
@@ -142,11 +159,6 @@ void HomeRequests::start_waiting_reads() {
                         limits != nullptr ? limits->weight : kDefaultVolumeWeight);
   }
   new_reads_.clear();
-  while (!waiting_reads_.empty() && active_read_count_ < kMaxActiveReadCount) {
-    WaitingRead& read = waiting_reads_.pop();
-    start_read(read);
-    waiting_read_pool_.release(read);
-  }
 }
 
 void HomeRequests::start_waiting_writes() {
@@ -384,7 +396,7 @@ bool HomeRequests::handle_read(const RequestOrigin& origin, ByteSpan body) {
 
 Task<> HomeRequests::read_blocks(RequestOrigin origin, PoolReadRequest request) {
   const bool has_data = (request.flags & kPoolReadBitmapOnly) == 0;
-  ++active_read_count_;
+  active_read_volumes_.push_back(request.volume_id);
   if (free_read_states_.empty()) {
     free_read_states_.emplace_back(new ReadState{{}, {context_, resources_.peers}});
   }
@@ -439,7 +451,7 @@ Task<> HomeRequests::read_blocks(RequestOrigin origin, PoolReadRequest request) 
     }
     context_.metrics.pool_read_bytes += data_count * kBlockSize;
   }
-  --active_read_count_;
+  active_read_volumes_.erase(std::ranges::find(active_read_volumes_, request.volume_id));
   co_await read.store_repairs();
   free_read_states_.push_back(std::move(state));
 }

@@ -71,6 +71,7 @@ class HomeRequests {
   // Returns whether the log has space for `write`, and for the versions that it may replace.
   bool admit_write(const Write& write);
   void start_waiting_writes();
+  [[nodiscard]] bool can_start_read(VolumeId volume_id) const;
   void start_waiting_reads();
   void start_write(const Write& write, ByteSpan records);
   Task<> load_and_start_write(WaitingWrite waiting, std::vector<ExtentId> ids);
@@ -109,7 +110,8 @@ class HomeRequests {
   std::vector<WaitingRead> new_reads_;  // Of this batch.
   ObjectPool<WaitingRead> waiting_read_pool_;
   FairQueue<WaitingRead> waiting_reads_;
-  size_t active_read_count_ = 0;
+  std::vector<VolumeId> active_read_volumes_;  // One entry per read.
+  VolumeId last_urgent_volume_ = 0;
   std::vector<std::unique_ptr<ReadState>> free_read_states_;
 };
 

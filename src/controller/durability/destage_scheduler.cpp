@@ -21,6 +21,8 @@ constexpr size_t kBatchBlocksPerRequest = 3;
 constexpr size_t kMinBusyRequestCount = 40;
 // Under pressure, an iteration sends one block per request, and at least this many.
 constexpr size_t kMinPressureBlockCount = 32;
+// Destage yields for this long after a commit. It must exceed the time of one that destage delays.
+constexpr uint32_t kCommitTickCount = 50;
 constexpr double kPressureHysteresis = 0.02;
 // A pass under pressure takes 1/16 of the dirty blocks of 1/8 of the homes.
 constexpr size_t kHomeDivisor = 8;
@@ -50,6 +52,8 @@ DestageScheduler::~DestageScheduler() = default;
 
 void DestageScheduler::enqueue_home(SliceHome& home) {
   home.get_destager().get_pass()->is_queued = true;
+  has_degraded_home_ =
+      (has_degraded_home_ && !queue_.empty()) || !home.has_mirror() || home.slice.is_recovering;
   queue_.insert(home.is_destage_awaited() ? queue_.begin() : queue_.end(), &home);
 }
 
@@ -82,6 +86,8 @@ void DestageScheduler::handle_tick() {
   background_batch_size_ = std::max(
       kMinBatchSize, kBatchBlocksPerRequest * request_count / (std::exchange(run_count_, 0) + 1));
   is_busy_ = request_count >= kMinBusyRequestCount && is_rule_enabled("pace_flushes");
+  if (commit_tick_count_ != 0) --commit_tick_count_;
+  if (context_.flusher.has_recent_commit()) commit_tick_count_ = kCommitTickCount;
   check_pressure();
   start_age_passes();
   if (is_rule_enabled("drop_deleted_blocks")) drop_deleted_blocks();
@@ -120,6 +126,15 @@ void DestageScheduler::drop_deleted_blocks() {
 bool DestageScheduler::is_background_paused() const {
   const auto repair_time = context_.scheduler.get_repair_time();
   return repair_time && *repair_time < context_.options.max_dirty_age / kRepairPauseDivisor;
+}
+
+// A commit waits for the destage that is ahead of it on the link and in the pool's groups
+// (journal/commits-beside-bulk-load.md). Slower destage throttles the heavy writers, and must
+// neither stop other writes nor prolong a repair.
+bool DestageScheduler::should_yield_to_commits() const {
+  return commit_tick_count_ != 0 && context_.scheduler.get_credits().has_light_volume() &&
+         !has_degraded_home_ && !context_.is_space_critical() && context_.blocked_homes.empty() &&
+         !context_.space_ledger.needs_destage() && is_rule_enabled("destage_yields_to_commits");
 }
 
 // Each slice destages all of its dirty blocks periodically, which bounds their age.
@@ -200,6 +215,10 @@ void DestageScheduler::send_batches() {
     } else if (!home->is_closed() && !home->is_destage_awaited()) {
       if (pressure_budget == 0) return context_.request_batch();
       batch_size = std::min(batch_size, pressure_budget);
+      if (should_yield_to_commits()) {
+        if (!context_.scheduler.can_send_destage(DestagePriority::kBesideCommits)) break;
+        batch_size = std::min(batch_size, kMinPressureBlockCount);
+      }
     }
     queue_.pop_front();
     const PassPointer& pass = home->get_destager().get_pass();

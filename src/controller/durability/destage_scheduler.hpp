@@ -59,6 +59,7 @@ class DestageScheduler {
   using Candidate = std::pair<WriteVersion, SliceHome*>;
 
   [[nodiscard]] bool is_background_paused() const;
+  [[nodiscard]] bool should_yield_to_commits() const;
   void start_age_passes();
   void drop_deleted_blocks();
   void send_flush_batches();
@@ -76,10 +77,13 @@ class DestageScheduler {
   std::deque<HomePointer> pressure_homes_;  // Chosen for a pass under pressure, in order.
   double pressure_credit_ = 0;              // The blocks that those passes may take now.
   size_t background_batch_size_;
-  size_t run_count_ = 0;          // Since the last tick.
-  uint64_t operation_count_ = 0;  // At the last tick.
+  size_t run_count_ = 0;            // Since the last tick.
+  uint64_t operation_count_ = 0;    // At the last tick.
+  uint32_t commit_tick_count_ = 0;  // Counts down from the last commit.
   std::set<std::pair<Timestamp, RoutingKey>> deadlines_;
   bool is_busy_ = false;  // With host requests, before the last tick.
+  // Whether a slice without a mirror, or a recovering one, has joined queue_ since it was empty.
+  bool has_degraded_home_ = false;
   bool is_under_pressure_ = false;
   bool should_check_pressure_ = false;
   bool should_check_dirty_limit_ = false;

@@ -32,6 +32,7 @@ class CreditTable {
   // A volume is heavy while its sampled requests cost kHeavyVolumeRate, and otherwise light.
   void add_volume_load(VolumeId volume_id, uint64_t cost);
   [[nodiscard]] bool is_heavy(VolumeId volume_id) const { return heavy_volumes_.is_hot(volume_id); }
+  [[nodiscard]] bool has_light_volume() const { return light_volume_tick_count_ != 0; }
   // For every request, since a light volume may have no sample.
   void record_volume(VolumeId volume_id) {
     if (light_volume_tick_count_ != kLightVolumeTickCount && !is_heavy(volume_id)) {

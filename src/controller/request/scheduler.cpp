@@ -27,7 +27,7 @@ constexpr uint32_t kMinRepairBlockLimit = 128;
 
 // Destaged blocks in flight, by DestagePriority (journal/destage.md). Flushes are counted
 // separately, so neither they nor other destage wait for the other's replies.
-constexpr std::array<size_t, 3> kDestageBlockLimits{256, 2048, 2560};
+constexpr std::array<size_t, 4> kDestageBlockLimits{128, 256, 2048, 2560};
 
 // A part is never throttled, because its write holds locks.
 bool is_host_write(const Request& request) { return !request.is_read_only() && !request.is_part(); }

@@ -26,7 +26,7 @@ constexpr WorkClass get_work_class(size_t block_count) {
   return block_count > kMaxSmallBlockCount ? WorkClass::kBulk : WorkClass::kSmall;
 }
 
-enum class DestagePriority : uint8_t { kBackground, kUrgent, kFlush };
+enum class DestagePriority : uint8_t { kBesideCommits, kBackground, kUrgent, kFlush };
 
 class ScheduledRequestHandler {
  public:

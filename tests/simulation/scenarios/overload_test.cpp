@@ -235,6 +235,64 @@ TEST(Overload, BulkWriterLeavesCacheSpaceForSmallWrites) {
             "script: expected free cache space");
 }
 
+struct CommitCounts {
+  uint64_t commit_count = 0;
+  uint64_t bulk_write_count = 0;
+};
+
+// For 500 ms, host 1 sends one FUA write at a time to `light_volume`, and host 0 keeps 8 writes of
+// 256 KiB in flight to `scenario.volume`, from `next_extent` on.
+CommitCounts run_commits(Scenario& scenario, const Volume& light_volume, uint64_t& next_extent) {
+  constexpr Duration kStep = 100us;
+  const uint64_t first_extent = next_extent;
+  CommitCounts counts;
+  RequestPointer commit;
+  for (Duration time{0}; time < 500ms; time += kStep) {
+    while (scenario.get_host(0).get_pending_requests().size() < 8) {
+      scenario.submit(0, RequestType::kWrite, next_extent++ % 1024 * kBlocksPerExtent, 64);
+    }
+    if (!commit || commit->is_complete) {
+      const Volume bulk_volume = std::exchange(scenario.volume, light_volume);
+      commit = scenario.submit_fua_write(1, counts.commit_count++ % 16 * kBlocksPerExtent);
+      scenario.volume = bulk_volume;
+    }
+    scenario.run_for(kStep);
+  }
+  counts.bulk_write_count = next_extent - first_extent;
+  return counts;
+}
+
+// Each pool node receives 100 MiB/s, so the destage in flight queues ahead of the commits.
+TEST(Overload, DestageOfABulkWriterYieldsToCommits) {
+  ClusterOptions options = make_scenario_options();
+  options.shard_cache_size = size_t{96} << 20;
+  options.disk_size = uint64_t{1} << 30;
+  options.control.base_slice_count = 256;
+  options.control.failure_timeout = options.controller.failure_timeout =
+      options.pool.failure_timeout = kTimeout;
+  const auto measure_commits = [&](std::string_view disabled_rule) {
+    CommitCounts counts;
+    const auto script = [&](Scenario& scenario) {
+      scenario.get_network().get_options().socket_buffer_size = kMaxFlowCredit;
+      const Volume light_volume = scenario.volume;
+      scenario.use_new_volume(WritePolicy::kWriteBack);
+      for (const char* name : {"pool-1", "pool-2", "pool-3"}) {
+        scenario.get_network().set_ingress_speed(scenario.get_node(name).get_host(), 100 << 20);
+      }
+      uint64_t next_extent = 0;
+      run_commits(scenario, light_volume, next_extent);  // Fills the caches.
+      counts = run_commits(scenario, light_volume, next_extent);
+      scenario.end_faults();
+    };
+    EXPECT_EQ(run_script(script, options, 1, disabled_rule), "");
+    return counts;
+  };
+  const CommitCounts limited = measure_commits({});
+  const CommitCounts unlimited = measure_commits("destage_yields_to_commits");
+  EXPECT_GT(limited.commit_count, 2 * unlimited.commit_count);
+  EXPECT_GT(limited.bulk_write_count, unlimited.bulk_write_count * 9 / 10);
+}
+
 // A home sends up to the window that an empty mirror has granted. The mirror fills meanwhile.
 TEST(Overload, FullMirrorRefusesDelayedRecordsAndGetsThemAgain) {
   const auto script = [](Scenario& scenario) {

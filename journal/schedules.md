@@ -32,6 +32,10 @@ The target of 1 s is met. **The target of delaying no request by more than 10 ms
 not the cause. The runs do not separate the cut's gate from the adoption of its map versions, two of which change the cuts of all 3,001 volumes in every process.
 It was not measured at 80% of the headline rate, or with a core for each thread.
 
+A later profile of three snapshots in that setting, at 2,000 samples per second, found no long step. A shard or a thread of hosts spent a few ms on a map version,
+and each controller's control thread 16 ms per snapshot, of which `check_snapshots` was the largest part with 2 ms. Shards lost their cores for up to 10 ms while other threads ran. Reads were delayed as long as writes,
+by 15 to 110 ms, so the gate alone does not explain it. Seconds without a snapshot reached 3 to 32 ms in that run. Shared cores are the likeliest cause, which is unproven.
+
 ## Open
 
 A library's handle of a snapshot is not in the map, so it does not prevent an expiration. Its reads then fail with `ENODEV`. A hold prevents it.

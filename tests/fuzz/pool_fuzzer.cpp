@@ -6,7 +6,8 @@
 namespace symblock::fuzz {
 namespace {
 
-constexpr size_t kImageSize = 64 * size_t{kBlockSize};
+// Index pages have a segment of their own.
+constexpr size_t kImageSize = size_t{4} << 20;
 
 }  // namespace
 

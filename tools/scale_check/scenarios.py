@@ -1,0 +1,45 @@
+"""The clusters, loads and faults of docs/scaling.md."""
+
+import dataclasses
+
+
+@dataclasses.dataclass(frozen=True)
+class Scenario:
+    storage_count: int
+    host_count: int  # Machines, each of which runs one part of the workload.
+    bench_options: str
+    prefill_seconds: int
+    duration_seconds: int
+    cache_size: str = "2G"
+    pool_capacity: str = "44G"
+    destage_age: str = "30s"
+    domain_count: int | None = None  # If None, each storage machine is a failure domain.
+    power_loss_second: int | None = None  # Of failure domain 0, in measured time.
+    read_back_seconds: int = 30
+
+    def get_domain_index(self, storage_index: int) -> int:
+        return storage_index % (self.domain_count or self.storage_count)
+
+
+SCENARIOS = {
+    "saturation-32": Scenario(
+        storage_count=32, host_count=32, prefill_seconds=20, duration_seconds=60,
+        bench_options="--queue-depth 1024 --set data_size=1G"),
+    "saturation-128": Scenario(
+        storage_count=128, host_count=125, prefill_seconds=20, duration_seconds=60,
+        bench_options="--queue-depth 1024 --set data_size=4G"),
+    "power-loss-32": Scenario(
+        storage_count=32, host_count=32, prefill_seconds=60, duration_seconds=45,
+        bench_options="--rate 80000 --volumes 32 --set data_size=32G --set log_fraction=0.075",
+        cache_size="5G", destage_age="1h", domain_count=4, power_loss_second=12),
+    "power-loss-128": Scenario(
+        storage_count=128, host_count=125, prefill_seconds=75, duration_seconds=75,
+        bench_options="--rate 320000 --volumes 125 --set data_size=126G",
+        cache_size="5G", destage_age="1h", domain_count=4, power_loss_second=32),
+    # Checks the tool and the setup. It fits on one machine, with loopback addresses.
+    "smoke": Scenario(
+        storage_count=4, host_count=2, prefill_seconds=5, duration_seconds=12,
+        bench_options="--rate 1000 --hosts 4 --volumes 4 --set data_size=16M",
+        cache_size="64M", pool_capacity="1G", destage_age="1h", domain_count=4,
+        power_loss_second=7, read_back_seconds=8),
+}

@@ -94,3 +94,32 @@ One guess was wrong: that an unlock of a failed speculation could arrive on an o
 
 Two searches for torn writes found none. One ran 1,200 seeds with mostly short overlapping writes, constant splits and merges, and frequent losses of both caches.
 The other, `PipelinedWrite.IsAtomicThroughSliceChangesAndLosses`, ran 900 seeds at 7d0da341, and seeds 1 to 300 at 5175c0fd. It fails 14 of 150 without `confirm_locks_before_applying`, but none without `orphan_confirms_locks`.
+
+## 1,200 seeds with clones and backups
+
+Three failed, none in the history check.
+
+| Seed | Symptom | State |
+|---|---|---|
+| 12500000203 | Writes of 512 bytes to clones wait for more than 30 s. | Open |
+| 6700000244 | Reads of clones wait as long, and so a rollback does not end. | Open, under the same conditions |
+| 11000000141 | A healthy controller is drained 0.4 s after a pool node's crash. | Not traced. It resembles 1000303911, and passes since other changes shifted it. |
+
+The first two combine a chain of clones, 20% datagram loss, and memory for one to four small requests per shard. A request holds its memory while each level retransmits.
+After 100 ms without a completion the shard counts the volume as stalled, and refuses its other requests. Admission sent more than 80% of each seed's last `kRetry` replies.
+
+| Variant | 12500000203 | 6700000244 |
+|---|---|---|
+| No datagram loss | Passes | Passes |
+| The default memory | Passes | Passes |
+| Inherited reads do not require an active home | Passes | Fails |
+| A timeout of 600 s | Passes after 926 simulated seconds | No result within 150 s of real time |
+
+Each variant but the last also changes what the seed does, so a script isolates the cause. It has no moves, and submits 1,500 reads to a clone of level 8.
+With either condition alone they complete within 10 s. With both, 44, 48 and 47 complete in three successive periods of 10 s: the rate is low, but steady.
+`Clone.ReadsThroughAllLevelsCompleteWithDatagramLossAndLittleMemory` expects that timeout.
+
+**A wrong guess** was that moves starve inherited reads. A parent's home does refuse them until it is active, and the read then restarts at its host, but that caused at most 6% of those replies.
+Sending inherited reads over TCP was not tried: it would help only because the simulated TCP loses nothing.
+
+`Undelete.WritesToAFullPoolWaitForThePurgeOfTheOldestVolumeWithData` got `ENOSPC` in seed 17 of 40. The write had reached the pool before the map with the deletion, which is a [known issue](../docs/known-issues.md). The test now refreshes the hosts' maps first, and passes 300 seeds.

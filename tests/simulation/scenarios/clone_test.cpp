@@ -6,6 +6,7 @@
 #include "base/test_hooks.hpp"
 #include "block/storage_limits.hpp"
 #include "map/clone_parents.hpp"
+#include "simulation/scenarios/expected_failure.hpp"
 #include "simulation/scenarios/scenario.hpp"
 
 namespace symblock::simulation {
@@ -309,6 +310,36 @@ TEST(Clone, ReadsThroughAllLevelsDoNotDeadlock) {
     scenario.finish_scenario();
   };
   run_scenario("window_per_clone_level", script, options, RuleKind::kLiveness);
+}
+
+// Each level adds its retransmissions to the time for which a read holds its shard's only memory.
+// The same reads complete without the datagram loss, or with the default memory_divisor.
+TEST(Clone, ReadsThroughAllLevelsCompleteWithDatagramLossAndLittleMemory) {
+  constexpr uint64_t kReadCount = 1500;
+  const auto script = [](Scenario& scenario) {
+    scenario.write(0, kFirstImageBlock, kImageBlockCount);
+    for (size_t level = 0; level < kMaxCloneDepth; ++level) {
+      use_clone(scenario, scenario.create_snapshot(scenario.volume));
+    }
+    std::vector<RequestPointer> reads;
+    reads.reserve(kReadCount);
+    for (uint64_t index = 0; index < kReadCount; ++index) {
+      reads.push_back(scenario.submit(index % 3, kRead, index % kBlocksPerExtent));
+    }
+    scenario.wait_until("all reads complete", [&] {
+      return std::ranges::all_of(reads, [](const auto& read) { return read->is_complete; });
+    });
+    scenario.finish_scenario();
+  };
+  const auto make_options = [](double loss_probability, uint32_t memory_divisor) {
+    ClusterOptions options = make_scenario_options();
+    options.datagrams = {.loss_probability = loss_probability, .max_size = 8972};
+    options.controller.memory_divisor = memory_divisor;
+    return options;
+  };
+  EXPECT_EQ(run_script(script, make_options(0, 4096), 1), "");
+  EXPECT_EQ(run_script(script, make_options(0.2, 1), 1), "");
+  expect_known_failure("all reads complete", script, make_options(0.2, 4096));
 }
 
 // Reads and partial writes of kBlock fail until the clone overwrites the whole block.

@@ -119,7 +119,8 @@ Each variant but the last also changes what the seed does, so a script isolates 
 With either condition alone they complete within 10 s. With both, 44, 48 and 47 complete in three successive periods of 10 s: the rate is low, but steady.
 `Clone.ReadsThroughAllLevelsCompleteWithDatagramLossAndLittleMemory` expects that timeout.
 
-**A wrong guess** was that moves starve inherited reads. A parent's home does refuse them until it is active, and the read then restarts at its host, but that caused at most 6% of those replies.
+**Moves add to it.** A parent's home refuses inherited reads until it is active, and a refusal at any level restarts the whole chain at the host. In 6700000244, each of 7 hops refused 2 to 30% of its reads.
+That wastes the few admitted requests, but the seed still fails without those refusals, and the script without moves. No test covers the restarts by themselves.
 Sending inherited reads over TCP was not tried: it would help only because the simulated TCP loses nothing.
 
 `Undelete.WritesToAFullPoolWaitForThePurgeOfTheOldestVolumeWithData` got `ENOSPC` in seed 17 of 40. The write had reached the pool before the map with the deletion, which is a [known issue](../docs/known-issues.md). The test now refreshes the hosts' maps first, and passes 300 seeds.

@@ -1,6 +1,61 @@
 # The headline rate on the way to 0.4.0
 
-[Performance](../docs/performance.md#040-against-030) has the current figures. These are the earlier series, each beside 0.3.0 on the same VM.
+[Performance](../docs/performance.md#040-against-030) has the current figures. These are their trials and the earlier series, each beside 0.3.0 on the same VM.
+
+## With hosts on their own CPUs
+
+Every trial of the current figures, in the order of their runs, on AMD EPYC family 25. A test of 4 s before them had shown less than 5% steal time, so such a test does not predict the next minutes.
+
+| Build | k ops/s | Above 1 ms before the crash; after it, % | Longest stall, ms | Steal time, % |
+|---|---|---|---|---|
+| 0.3.0 | 477, 378, 337, 318 | 100 in all | 38,861, 22,922, 21,058, 21,193 | 63, 52, 28, 50 |
+| 36b118c8 | 477, 378, 337, 318 | 78 to 100 | 17,434, 13,109, 2,314, 2,793 | 37, 19, 22, 27 |
+| 0.3.0 | 477, 378, 337, 318 | 30 to 100 | 20,814, 21,670, 5,303, 1,527 | 19, 41, 17, 9 |
+| 36b118c8 | 477 | 100; 100 | 6,470 | 11 |
+| | 378 | 1.07; 1.2 | 480 | 2.6 |
+| | 337 | 0.62; 0.29 | 288 | 1.5 |
+| | **357** | 0.46; 0.34 | 213 | 0.2 |
+| 0.3.0 | 477 | 9.3; 9.9 | 1,518 | 0 |
+| | 378 | 2.8; 0.22 | 523 | 0 |
+| | 337 | 1.7; 0.58 | 328 | 0.1 |
+| | **318** | 0.84; 0.39 | 210 | 0 |
+| 36b118c8 | 477 | 0.13; 0.13 | 275 | 0 |
+| | **602** | 0.27; 0.63 | 455 | 0 |
+| | 676 | 99; 100 | 6,738 | 0.1 |
+| | 638 | 27; 100 | 3,629 | 0.1 |
+
+### A later build on a second VM
+
+Single trials with the same options and CPU family. All failed, without an I/O error. They cannot tell steal time from a regression since 36b118c8.
+
+| Build | Pool nodes; replicas | k ops/s | Above 1 ms, % | Longest stall, ms | Steal time, % | CPU per operation of controllers; pool nodes, µs |
+|---|---|---|---|---|---|---|
+| cf7cf860 | 4; 2 | 602 | 100; 100 | 16,580 | 13 | 31.8; 1.14 |
+| cf7cf860 | 4; 3 | 602 | 100; 100 | 16,289 | 12 | 32.8; 1.61 |
+| cf7cf860 | 4; 3 | 542 | 100; 100 | 13,063 | 1.6 | 25.0; 1.17 |
+| 0.3.0 | Default | 337 | 32; 31 | 849 | 6.7 | 36.7; 1.68 |
+| cf7cf860 | Default | 602 | 100; 100 | 12,275 | 5.8 | 29.6; 0.89 |
+| cf7cf860 | Default | 482 | 92; 100 | 3,232 | 6.7 | 29.0; 0.90 |
+
+No history was checked at these rates.
+
+## With hosts off the shards' CPUs
+
+A prerelease build (513945d3) and 0.3.0's code with the same load generator, which keeps its threads off pinned shards' CPUs. No run had an I/O error or a wrong answer.
+0.3.0's first run had up to 3% steal time, and the others had none. Each search applies [the rule of 1 ms](../docs/performance.md#the-rate-at-1-ms) through a crash:
+
+```sh
+headline --systems symblock --duration 5 --warmup 32 --shards 2 --threads 12 --min-rate 260000 --max-rate 800000 --trials 4
+```
+
+| `vireo` | 0.3.0 | 0.4.0 |
+|---|---|---|
+| Highest passing rate, k ops/s | None, 344, 321 | 456, 456, 425 |
+| Its longest stall, ms | 189, 258 | 428, 645, 334 |
+| At 456,000 ops/s: requests above 1 ms before the crash, % | 100, 11, 35 | 0.65, 0.08, 0.36 |
+| From 5 s after it | 100, 4.4, 3.8 | 0.51, 1.0, 1.9 |
+| Longest stall, ms | 23,671, 1,466, 2,147 | 428, 645, 384 |
+| Controller CPU per operation, with polling, µs | 36.5, 29.1, 29.2 | 27.3, 26.8, 26.5 |
 
 ## Each change by itself
 

@@ -60,7 +60,8 @@ The history checker did not notice the revived write, because an unacknowledged 
 - Two replicas that have confirmed are like a cluster of two. If a power failure follows before the third is back in sync, an absent one of the two blocks its slices.
 - A power failure with both an absent machine and a destroyed or old disk waits, because the last disk is unverified.
 - Two unrecorded rollbacks beside an absent machine return old data, like two such rollbacks with two replicas.
-- The cost in throughput and FUA latency was not measured.
+- The cost in throughput is unknown, and that in FUA latency was not measured. [One attempt](headline-rate.md#a-later-build-on-a-second-vm) with four pool nodes at 602,000 ops/s had 12% steal time, and was overloaded
+  with two replicas as with three. Pool nodes used 1.14 and 1.61 µs per operation. With 1.6% steal time, three replicas were overloaded at 542,000 ops/s, and two were not tried.
 
 ## Seeds
 

@@ -37,7 +37,8 @@ Single trials with the same options and CPU family. All failed, without an I/O e
 | cf7cf860 | Default | 602 | 100; 100 | 12,275 | 5.8 | 29.6; 0.89 |
 | cf7cf860 | Default | 482 | 92; 100 | 3,232 | 6.7 | 29.0; 0.90 |
 
-No history was checked at these rates.
+On a third VM, the same code was overloaded in six trials at 477,000 to 602,000 ops/s, with 8 to 39% steal time. The first, at 477,000 with `--warmup 10`, recorded a history through its crash.
+Its 8.4 million operations had no violation. No history was checked at a rate that passed.
 
 ## With hosts off the shards' CPUs
 

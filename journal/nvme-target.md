@@ -80,6 +80,18 @@ A paused controller stops round-robin for the initiator's timeout, because its p
 
 The fuzz target, with I/O, challenges and authentication, ran about 38,000 inputs in 10 minutes under ASan and UBSan without a finding.
 
+## Closing the connection of a host that is connecting
+
+On an overloaded machine, an authenticated Linux 6.12 path once did not return within 90 s after its controller's pause. No log of that run was kept, so these causes come from reading the code.
+While Linux connects, it notices a closed connection only when a command times out, after 60 s. The target closed connections in that phase for two reasons.
+
+| Cause | Fix | Test in `NvmeTarget` |
+|---|---|---|
+| A resumed controller accepts the host's queued connection with its old map, and then learns of its eviction. | An association without I/O queues stays open, and answers each command with an error without DNR. | `AnEvictionFailsTheCommandsOfAConnectingHostWithoutDnr` |
+| The keep-alive timeout of 3 s ran during authentication, whose key exchange is slow in an emulated guest. | Until the controller is enabled, the timeout is at least 10 s. | `TheKeepAliveTimeoutStartsWhenTheControllerIsEnabled` |
+
+A crash in that phase, or an eviction while the I/O queues connect, still costs Linux's timeout.
+
 ## Not done
 
 Reservations, TLS, discovery on port 8009, and a target in the agent. Each host's session has its own connections to the shards, so requests of different hosts are not batched.

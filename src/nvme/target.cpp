@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <utility>
 
 #include "base/test_hooks.hpp"
@@ -65,6 +66,8 @@ void Target::handle_command(Queue& queue, const Command& command, ByteSpan data)
     error = make_permanent_error(NVME_SC_CMD_SEQ_ERROR);
   } else if (entry == nullptr) {
     error = connect_queue(queue, command, data);
+  } else if (entry->is_aborted) {
+    error = Response{NVME_SC_INTERNAL};
   } else if (command.is_fabrics_command(nvme_fabrics_type_auth_send) ||
              command.is_fabrics_command(nvme_fabrics_type_auth_receive)) {
     authenticate_queue(*entry, queue, command, data);
@@ -128,14 +131,16 @@ void Target::enable_controllers() {
           fmt::format("refusing the NVMe host {:?}: it has too many associations, or no "
                       "session can be opened, which needs etcd",
                       entry.host_nqn));
-      // While Linux connects, it notices a closed connection only after its timeout of 60 s.
+      entry.is_aborted = true;
+    }
+    if (entry.is_aborted) {
       entry.queues[0]->send_response(command.id, {NVME_SC_INTERNAL});
       return true;
     }
     if (!entry.association.has_ended()) {
       entry.io = options_.open_io(entry.association.get_view(),
                                   {.request_probe = [&entry] { send_notice(entry); },
-                                   .close_association = [&entry] { entry.queues[0]->close(); }});
+                                   .close_association = [&entry] { abort_association(entry); }});
       if (entry.io == nullptr) return false;
     }
     execute_admin_command(entry, command);
@@ -190,11 +195,27 @@ void Target::end_io(AssociationEntry& entry) {
   }
 }
 
+// While Linux connects, it notices a closed connection only after its command timeout of 60 s.
+void Target::abort_association(AssociationEntry& entry) {
+  const bool has_io_queue =
+      std::ranges::any_of(std::span(entry.queues).subspan(1), std::identity());
+  if (has_io_queue || entry.association.get_identity().is_discovery) {
+    return entry.queues[0]->close();
+  }
+  entry.is_aborted = true;
+  entry.association.end();
+  end_io(entry);
+}
+
 void Target::refresh_views() {
   for (auto next = associations_.begin(); next != associations_.end();) {
     AssociationEntry& entry = next++->second;
     Queue& admin_queue = *entry.queues[0];
     Result<HostView> view = options_.find_host(entry.host_nqn, admin_queue.get_remote_address());
+    if (!view && view.error().code != EACCES) {
+      abort_association(entry);
+      continue;
+    }
     if (!view || view->key_version != entry.association.get_view().key_version) {
       admin_queue.close();
       continue;
@@ -210,6 +231,8 @@ void Target::check_association_timeouts(AssociationEntry& entry) {
   const Timestamp now = reactor_.get_time();
   Duration timeout = entry.association.get_keep_alive_timeout();
   if (timeout == Duration()) timeout = options_.default_keep_alive_timeout;
+  // A host sends no Keep Alive before it has enabled the controller, as while it authenticates.
+  if (!entry.association.is_ready()) timeout = std::max(timeout, options_.connect_timeout);
   const bool has_challenges = entry.io != nullptr && entry.io->has_challenges();
   entry.challenge_time =
       has_challenges ? std::optional(entry.challenge_time.value_or(now)) : std::nullopt;

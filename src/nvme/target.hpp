@@ -62,6 +62,7 @@ class Target final : private Queue::Handler {
     std::array<std::unique_ptr<Authenticator>, 1 + kMaxIoQueueCount> authenticators{};
     IoHandler* io = nullptr;                    // Set while an I/O controller is ready.
     std::optional<Timestamp> challenge_time{};  // Since then, a write has waited for a probe.
+    bool is_aborted = false;                    // Each command gets an error without DNR.
 
     [[nodiscard]] bool is_authenticated(uint16_t queue_id) const {
       return authenticators[queue_id] == nullptr || authenticators[queue_id]->is_authenticated();
@@ -103,6 +104,8 @@ class Target final : private Queue::Handler {
   static void execute_admin_command(AssociationEntry& entry, const Command& command);
   static void send_notice(AssociationEntry& entry);
   static void end_io(AssociationEntry& entry);
+  // Ends the association so that its host connects again. It may destroy `entry`.
+  static void abort_association(AssociationEntry& entry);
 
   Reactor& reactor_;
   const TargetOptions options_;

@@ -73,6 +73,7 @@ class NvmeTarget : public testing::Test {
                                         {"other", {}}};
   IdleIoHandler io_handler;
   bool has_session = true;
+  bool is_evicted = false;
   Target target{
       target_reactor,
       {.cluster_id = kTestClusterId,
@@ -80,6 +81,7 @@ class NvmeTarget : public testing::Test {
        .controller_id_count = 3,
        .find_host = [this](const std::string& nqn,
                            const std::string& /*address*/) -> Result<HostView> {
+         if (is_evicted) return make_error(EAGAIN, "evicted");
          if (views.contains(nqn)) return views[nqn];
          return make_error(EACCES, "unknown");
        },
@@ -202,6 +204,37 @@ TEST_F(NvmeTarget, TheKeepAliveTimeoutFreesAControllerId) {
   }
   EXPECT_TRUE(silent_queue.is_closed && io_queue.is_closed);
   EXPECT_EQ(open_queue().connect({}).result, controller_id);
+}
+
+TEST_F(NvmeTarget, TheKeepAliveTimeoutStartsWhenTheControllerIsEnabled) {
+  HostQueue& queue = open_queue();
+  EXPECT_EQ(queue.connect({.keep_alive_milliseconds = 3000}).status, 0);
+  world.run_for(seconds(8));
+  ASSERT_FALSE(queue.is_closed);
+  EXPECT_EQ(queue.execute(make_set_configuration(1)).status, 0);
+  world.run_for(seconds(5));
+  EXPECT_TRUE(queue.is_closed);
+}
+
+// Linux ignores a closed connection while it connects, and deletes the path after DNR.
+TEST_F(NvmeTarget, AnEvictionFailsTheCommandsOfAConnectingHostWithoutDnr) {
+  const ConnectParameters parameters{.keep_alive_milliseconds = 3000};
+  HostQueue& connected_queue = open_queue();
+  EXPECT_EQ(connected_queue.connect(parameters).status, 0);
+  HostQueue& enabled_queue = enable_controller(parameters);
+  const HostQueue& live_queue = enable_controller(parameters);
+  const HostQueue& io_queue = connect_io_queue(1);
+  is_evicted = true;
+  refresh_views();
+  EXPECT_TRUE(live_queue.is_closed && io_queue.is_closed);
+
+  is_evicted = false;
+  refresh_views();
+  ASSERT_FALSE(connected_queue.is_closed || enabled_queue.is_closed);
+  EXPECT_EQ(connected_queue.execute(make_set_configuration(1)).status, NVME_SC_INTERNAL);
+  EXPECT_EQ(enabled_queue.execute(make_identify(NVME_IDENTIFY_CNS_CTRL)).status, NVME_SC_INTERNAL);
+  world.run_for(seconds(12));
+  EXPECT_TRUE(connected_queue.is_closed && enabled_queue.is_closed);
 }
 
 TEST_F(NvmeTarget, LimitsTheConnectionsWithoutAConnectCommand) {

@@ -199,6 +199,8 @@ std::optional<ShardId> ReplicaPlanner::choose_better_shard(size_t base_index,
   const auto target = choose_shard(base_index, limit_percent, &source.node);
   if (!target) return std::nullopt;
   const ShardLoad& load = get_load(*target);
+  // An empty replica fits into no free bytes, but the end of its move would drop it from there.
+  if (load.space.get_excess_bytes(limit_percent) != 0) return std::nullopt;
   return is_better(load.get_utilization(1), load.space.get_free_bytes(limit_percent))
              ? target
              : std::nullopt;

@@ -123,6 +123,21 @@ TEST(ReplicatedCapacity, IsLimitedByTheLargestDomains) {
   EXPECT_EQ(compute_replicated_capacity({{"a", 100}, {"b", 100}}, 3), 0);
 }
 
+// The end of such a move would drop its target, and the planner would repeat it indefinitely.
+TEST_F(PoolPlacement, EmptyReplicasDoNotMoveToAFullShard) {
+  for (const char* domain : {"a", "b", "c"}) add_node(domain);
+  plan_replicas();
+  const NodeId full_node = store.get_map()->find_node("pool-3")->id;
+  for (int round_index = 0; round_index < 4; ++round_index) {
+    report_usage(full_node, 150);
+    plan_replicas();
+    for (const auto& [shard, count] : count_by_shard(ReplicaState::kSyncing)) {
+      EXPECT_NE(shard.node, full_node) << count << " replicas in round " << round_index;
+    }
+    EXPECT_GT(finish_copies(), 0);
+  }
+}
+
 TEST_F(PoolPlacement, UsableBytesExcludeTheLargestDomainAlsoWhileItIsDown) {
   for (const char* domain : {"a", "a", "b", "c", "d"}) add_node(domain);
   plan_replicas();

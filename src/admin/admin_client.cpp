@@ -51,6 +51,7 @@ AdminClient::AdminClient(Reactor& reactor, MapStore& store, Identity identity,
       messenger_(reactor, store, std::move(identity), *this) {}
 
 void AdminClient::submit(AdminRequest request, Duration timeout, Callback callback) {
+  request.max_cluster_version = kMaxClusterVersion;
   const Freshness freshness = get_operation_traits(request.operation).freshness;
   if (freshness != Freshness::kNamedVolumeId && freshness != Freshness::kFetchedMap) {
     return enqueue_request(std::move(request), timeout, std::move(callback));

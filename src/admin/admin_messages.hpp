@@ -61,7 +61,7 @@ enum class AdminOperation : uint8_t {
   // within half of the failure timeout. It needs no map database.
   kGetMetrics = 2,
   // name (the owner), count, owner_node, host_name. The IDs are consecutive, from
-  // AdminReply::first_id. A library also sets library_id.
+  // AdminReply::first_id. A library also sets library_id, and AdminClient max_cluster_version.
   kOpenSessions = 3,
   // ids, and every session of host_name whose owner is `name`. Returns once no write of theirs can
   // take effect. With a name or without ids, that covers all closed sessions of host_name, or of
@@ -153,6 +153,7 @@ enum class AdminOperation : uint8_t {
   kSetPoolReplicas = 128,  // count. Returns at once; replicas are copied in the background.
   kUndeleteVolume = 129,   // ids (one deleted volume), new_name. `name` is for the audit log.
   kPurgeVolumes = 130,     // ids of deleted volumes. All or none. names are for the audit log.
+  kUpgradeCluster = 131,   // count: the new cluster_version.
 
   // name, admin_role. AdminReply::first_id is the ID, and the reply has masked_key.
   kCreateAdministrator = 160,
@@ -201,6 +202,7 @@ struct AdminRequest {
   AdministratorId sender_id = 0;  // The controller sets it. 0 for a host and for the cluster key.
   AdminRole admin_role = AdminRole::kViewer;
   LimitChange limits{};
+  uint32_t max_cluster_version = kFirstClusterVersion;  // As in Session.
 };
 
 // The body of kAdminRequest. Retries repeat it unchanged, and the map's receipts ensure that it

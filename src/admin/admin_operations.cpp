@@ -27,6 +27,7 @@ AdminOperationTraits get_operation_traits(AdminOperation operation) {
     case kAcceptLoss:          return {"recover", kAdministrator, kNoHost, kUnfenced, kSendersMap};
     case kStopCluster:         return {"cluster stop", kAdministrator, kNoHost, kUnfenced, kUnchecked};
     case kResumeCluster:       return {"cluster resume", kAdministrator, kNoHost, kUnfenced, kFetchedMap};
+    case kUpgradeCluster:      return {"cluster upgrade", kAdministrator, kNoHost, kUnfenced, kUnchecked};
     case kDrainNode:           return {"drain", kAdministrator, kNoHost, kUnfenced, kUnchecked};
     case kResumeNode:          return {"resume", kAdministrator, kNoHost, kUnfenced, kFetchedMap};
     case kRemoveNode:          return {"remove", kAdministrator, kNoHost, kUnfenced, kFetchedMap};

@@ -41,7 +41,7 @@ class ClusterHandle {
 
   const Identity identity_;
   const std::vector<Endpoint> control_endpoints_;
-  MapStore store_;
+  MapStore store_{MapSupport{.is_read_only = true}};
   WriterId library_id_ = 0;  // As in Session.
   std::unique_ptr<ReactorThread> thread_;
   std::unique_ptr<AdminClient> admin_client_;  // Belongs to the thread.

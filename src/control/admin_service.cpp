@@ -10,6 +10,7 @@
 #include "control/node_selection.hpp"
 #include "control/snapshot_outcome.hpp"
 #include "map/administrators.hpp"
+#include "map/cluster_version.hpp"
 #include "map/cut_transitions.hpp"
 #include "map/data_loss.hpp"
 
@@ -125,7 +126,13 @@ void AdminService::enqueue_change(ChannelId channel_id, const Identity& sender,
                                   AdminEnvelope envelope) {
   audit_log_.record_request(*context_.get_map(), sender, envelope);
   requests_.push_back({channel_id, std::move(envelope)});
-  if (requests_.back().envelope.request.operation == AdminOperation::kCreateSnapshots &&
+  const AdminRequest& request = requests_.back().envelope.request;
+  // The map may already list this process's successor, and so not show what this one can encode.
+  if (request.operation == AdminOperation::kUpgradeCluster &&
+      is_rule_enabled("control.check_proposer_version")) {
+    requests_.back().precondition = check_node_version(context_.node, request.count);
+  }
+  if (request.operation == AdminOperation::kCreateSnapshots &&
       is_rule_enabled("control.refuse_snapshot_in_full_pool")) {
     return check_pool_space(requests_.back());
   }

@@ -9,6 +9,7 @@
 #include "map/administrators.hpp"
 #include "map/catalog_transitions.hpp"
 #include "map/clone_transitions.hpp"
+#include "map/cluster_version.hpp"
 #include "map/deleted_volumes.hpp"
 #include "map/drain_transitions.hpp"
 #include "map/loss_transitions.hpp"
@@ -273,6 +274,7 @@ Result<void> execute_operation(MapEditor& editor, const AdminEnvelope& envelope,
               Session session = *editor.get_map().find_session(id + index);
               if (index == 0) session.library_id = request.library_id;
               session.administrator_id = request.sender_id;
+              session.max_cluster_version = request.max_cluster_version;
               editor.put_session(session);
             }
           });
@@ -333,6 +335,8 @@ Result<void> execute_operation(MapEditor& editor, const AdminEnvelope& envelope,
     case AdminOperation::kResumeCluster:
       editor.edit_settings().is_stopping = false;
       return {};
+    case AdminOperation::kUpgradeCluster:
+      return raise_cluster_version(editor, request.count);
     case AdminOperation::kDrainNode:
       return execute_drain(editor, request.name);
     case AdminOperation::kResumeNode:

@@ -133,9 +133,13 @@ Admission::Admission(ControlContext& context, const SequenceRecorder& recorder)
     : context_(context), recorder_(recorder), probe_(context) {}
 
 Result<void> Admission::update_state() {
+  // No upgrade commits while the map lists this process, so only one that starts can be too old.
+  if (!was_admitted_ && is_rule_enabled("control.exit_at_later_format")) {
+    if (auto result = context_.store.check_format_support(); !result) return result;
+  }
   // The store may be ahead of the adopted map, for example by this node's own admission.
   const MapPointer& map = context_.get_map();
-  if (map != context_.store.get_map()) return {};
+  if (map == nullptr || map != context_.store.get_map()) return {};
   if (map->settings.cluster_id != context_.options.cluster_id) {
     return make_error(EINVAL, "the map belongs to cluster {:016x}, not to cluster {:016x}",
                       map->settings.cluster_id, context_.options.cluster_id);

@@ -37,6 +37,8 @@ std::string format_arguments(const AdminRequest& request) {
     text += fmt::format(" {:016x}", fmt::join(request.ids, " "));
   if (operation == AdminOperation::kSetPoolReplicas)
     text += fmt::format(" --replicas {}", request.count);
+  if (operation == AdminOperation::kUpgradeCluster)
+    text += fmt::format(" to version {}", request.count);
   if (operation == AdminOperation::kCreateAdministrator)
     text += fmt::format(" --role {}", get_admin_role_name(request.admin_role));
   if (request.size != 0) text += " --size " + format_exact_size(request.size);

@@ -87,7 +87,7 @@ class ControlLoop::Implementation final : private MessageHandler {
     collector_.handle_tick();
     shutdown_.handle_tick();
     forwarder_.handle_tick();
-    if (context_.get_map() == nullptr || !update_admission()) return;
+    if (!update_admission() || context_.get_map() == nullptr) return;
     monitor_.handle_tick();
     slow_monitor_.handle_tick();
     load_collector_.handle_tick();

@@ -44,7 +44,8 @@ Result<void> HostRequestFilter::admit_request(const ClusterMap& map, const Ident
              .attachments = std::move(request.attachments),
              .library_id = request.library_id,
              .returns_at_commit = request.returns_at_commit,
-             .creation_time = request.creation_time};
+             .creation_time = request.creation_time,
+             .max_cluster_version = request.max_cluster_version};
   if (operation == AdminOperation::kRenewSessions && request.ids.empty()) return {};
   const bool closes_session =
       operation == AdminOperation::kCloseSessions &&

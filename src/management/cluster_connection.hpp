@@ -15,7 +15,7 @@ namespace symblock {
 
 // What the connections of one process share.
 struct ConnectionGroup {
-  MapStore store;
+  MapStore store{MapSupport{.is_read_only = true}};
   // As in AdminClientOptions. One controller commits concurrent changes together, while those of
   // different controllers conflict in etcd.
   std::optional<uint64_t> first_choice;

@@ -25,6 +25,11 @@
 
 namespace symblock {
 
+// Nodes of releases before this version cannot run beside newer ones.
+inline constexpr uint32_t kFirstClusterVersion = 4;
+// The highest ClusterSettings::cluster_version of this program. map/map_schema.cpp defines it.
+extern const uint32_t kMaxClusterVersion;
+
 enum class NodeRole : uint8_t { kController, kPool };
 
 // Only an administrator's drain outlasts a restart of the node.
@@ -475,6 +480,7 @@ struct Session {
   HostId host_id = 0;       // The host whose grants apply. With 0, it reaches every volume.
   WriterId library_id = 0;  // Only for a library: random, and the same for its handle's sessions.
   AdministratorId administrator_id = 0;  // Who opened it, unless a host or a node did.
+  uint32_t max_cluster_version = kFirstClusterVersion;  // Of the program that opened it.
 };
 
 using AttachmentId = uint64_t;  // Random.
@@ -515,10 +521,6 @@ struct Proposer {
   uint64_t id = 0;  // The process's incarnation.
   MapVersion version = 0;
 };
-
-// Nodes of releases before this version cannot run beside newer ones.
-inline constexpr uint32_t kFirstClusterVersion = 4;
-inline constexpr uint32_t kMaxClusterVersion = 4;
 
 // A write needs the minimum, whatever the cluster's target is.
 inline constexpr uint32_t kMinPoolReplicaCount = 2;

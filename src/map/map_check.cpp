@@ -227,6 +227,11 @@ Result<void> check_map_structure(const ClusterMap& map, const ClusterMap* checke
     return make_error(EBADMSG, "map version {} has format version {}, but cluster_version {}",
                       map.version, map.format_version, map.settings.cluster_version);
   }
+  if (checked_map != nullptr &&
+      map.settings.cluster_version < checked_map->settings.cluster_version) {
+    return make_error(EBADMSG, "map version {} lowers cluster_version from {} to {}", map.version,
+                      checked_map->settings.cluster_version, map.settings.cluster_version);
+  }
   if (checked_map == nullptr || checked_map->nodes != map.nodes) {
     if (auto result = check_entries(*map.nodes, find_table(checked_map, &ClusterMap::nodes),
                                     map.settings.next_node_id, check_node);

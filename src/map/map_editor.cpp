@@ -93,6 +93,11 @@ ClusterSettings& MapEditor::edit_settings() {
   return map_.settings;
 }
 
+void MapEditor::set_cluster_version(uint32_t cluster_version) {
+  edit_settings().cluster_version = cluster_version;
+  map_.format_version = cluster_version;
+}
+
 void MapEditor::put_node(const Node& node) {
   edited_nodes_.insert(node.id);
   edit_table(&ClusterMap::nodes).insert_or_assign(node.id, node);

@@ -43,6 +43,7 @@ class MapEditor {
   // Raises the pool epoch.
   BaseSlice& edit_pool_placement(size_t base_index);
   ClusterSettings& edit_settings();
+  void set_cluster_version(uint32_t cluster_version);
   void put_node(const Node& node);
   void put_volume(const Volume& volume);
   void put_session(const Session& session);

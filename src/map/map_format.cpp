@@ -3,10 +3,11 @@
 #include <cstddef>
 
 #include "base/checksum.hpp"
-#include "base/serialization.hpp"
+#include "base/test_hooks.hpp"
 #include "map/clone_parents.hpp"
 #include "map/data_loss.hpp"
 #include "map/map_check.hpp"
+#include "map/map_schema.hpp"
 #include "map/snapshot_table.hpp"
 #include "map/volume_limits.hpp"
 
@@ -28,6 +29,7 @@ ByteVector encode_change(const ClusterSettings& settings, MapHead base, MapHead 
                                .body_size = static_cast<uint32_t>(body.size()),
                                .version = head.version,
                                .base_version = base.version,
+                               .min_reader_version = kMinReaderVersion,
                                .hash = head.hash,
                                .base_hash = base.hash};
   ByteVector bytes(sizeof header + body.size());
@@ -88,10 +90,42 @@ void add_dirty_marks(std::vector<Volume>& volumes) {
   }
 }
 
+Result<void> check_format_version(const MapChangeHeader& header, const MapSupport& support) {
+  const bool needs_all_fields =
+      header.min_reader_version == 0 ||
+      (!support.is_read_only && is_rule_enabled("map.refuse_later_format"));
+  const uint32_t required_version =
+      needs_all_fields ? header.format_version : header.min_reader_version;
+  if (header.format_version >= kOldestMapFormatVersion &&
+      required_version <= support.max_cluster_version) {
+    return {};
+  }
+  return make_error(EPROTO,
+                    "the map has format version {}, and this program supports only {} to {}; "
+                    "install a release that supports that cluster version",
+                    header.format_version, kOldestMapFormatVersion, support.max_cluster_version);
+}
+
+template <typename Entry, typename Predicate>
+void erase_entries_if(TableChange<Entry>& change, Predicate predicate) {
+  for (const Entry& entry : change.entries) {
+    if (predicate(entry)) change.erased_ids.push_back(entry.id);
+  }
+  std::erase_if(change.entries, predicate);
+}
+
+// No request depends on these entries, which check_map_structure would refuse.
+void erase_unknown_entries(MapChange& change) {
+  erase_entries_if(change.nodes, [](const Node& node) { return node.role > NodeRole::kPool; });
+  erase_entries_if(change.schedules, [](const Schedule& schedule) {
+    return schedule.full_pool_action > FullPoolAction::kDeleteOldest;
+  });
+}
+
 }  // namespace
 
 ByteVector encode_map_delta(MapHead base, const MapChange& change) {
-  const ByteVector body = encode_value(change);
+  const ByteVector body = encode_change_body(change);
   const uint64_t hash = XXH3_64bits_withSeed(body.data(), body.size(), base.hash);
   return encode_change(change.settings, base, {base.version + 1, hash}, body);
 }
@@ -111,17 +145,15 @@ ByteVector encode_map_snapshot(const ClusterMap& map) {
   for (uint32_t index = 0; index < map.base_slices.size(); ++index) {
     change.base_slices.push_back({index, *map.base_slices[index]});
   }
-  return encode_change(map.settings, {}, map.get_head(), encode_value(change));
+  return encode_change(map.settings, {}, map.get_head(), encode_change_body(change));
 }
 
-Result<EncodedMapChange> consume_map_change(ByteSpan& update) {
+Result<EncodedMapChange> consume_map_change(ByteSpan& update, const MapSupport& support) {
   ByteSpan body = update;
   const auto header = consume_value<MapChangeHeader>(body);
-  if (header && (header->format_version < kOldestMapFormatVersion ||
-                 header->format_version > kMapFormatVersion)) {
-    return make_error(EPROTO,
-                      "the map has format version {}, and this program supports only {} to {}",
-                      header->format_version, kOldestMapFormatVersion, kMapFormatVersion);
+  if (header) {
+    const Result<void> supported = check_format_version(*header, support);
+    if (!supported) return tl::unexpected(supported.error());
   }
   if (!header || header->body_size > body.size()) {
     return make_error(EBADMSG, "map update is truncated to {} bytes", update.size());
@@ -144,10 +176,11 @@ Result<EncodedMapChange> consume_map_change(ByteSpan& update) {
 }
 
 Result<MapPointer> apply_map_change(const ClusterMap* base, const EncodedMapChange& change) {
-  auto body = decode_value<MapChange>(change.bytes.subspan(sizeof(MapChangeHeader)), "map change");
+  auto body = decode_change_body(change.bytes.subspan(sizeof(MapChangeHeader)));
   if (!body) return tl::unexpected(body.error());
   if (change.header.format_version == 1) add_dirty_marks(body->volumes.entries);
   if (change.header.format_version <= 2) body->settings.may_have_unstaged_writes = true;
+  if (change.header.format_version > kMaxClusterVersion) erase_unknown_entries(*body);
 
   if (change.header.base_version == 0) base = nullptr;
   auto map = std::make_shared<ClusterMap>(base == nullptr ? ClusterMap() : *base);
@@ -191,7 +224,7 @@ Result<MapPointer> apply_map_change(const ClusterMap* base, const EncodedMapChan
 
 Result<ByteVector> encode_genesis_map(uint64_t cluster_id, uint32_t base_slice_count) {
   return check_base_slice_count(base_slice_count).map([&] {
-    MapChange change{.settings = {.cluster_id = cluster_id}};
+    MapChange change{.settings = {.cluster_id = cluster_id, .cluster_version = kMaxClusterVersion}};
     for (uint32_t index = 0; index < base_slice_count; ++index) {
       const Slice slice{.first_key = get_first_base_key(index, base_slice_count),
                         .last_key = get_first_base_key(index + 1, base_slice_count) - 1,

@@ -8,23 +8,24 @@
 #include "base/bytes.hpp"
 #include "base/result.hpp"
 #include "map/cluster_map.hpp"
+#include "map/map_support.hpp"
 
 namespace symblock {
 
-inline constexpr uint32_t kMapFormatVersion = kMaxClusterVersion;
 inline constexpr uint32_t kOldestMapFormatVersion = 1;
 // A higher map version would not fit in a WriteVersion, so newer writes would lose to older ones.
 inline constexpr MapVersion kMaxMapVersion = get_map_version(UINT64_MAX) - 1;
 
 struct MapChangeHeader {
-  uint32_t format_version = kMapFormatVersion;
-  uint32_t checksum = 0;  // Covers the other fields and the body.
+  uint32_t format_version = kFirstClusterVersion;  // Since version 4, the cluster_version.
+  uint32_t checksum = 0;                           // Covers the other fields and the body.
   uint32_t body_size = 0;
   MapVersion version = 0;
   // The version that the change applies to: version - 1 for a delta, 0 for a snapshot. Version 1
   // is both.
   MapVersion base_version = 0;
-  uint32_t reserved = 0;
+  // A read-only program needs at least this kMaxClusterVersion. 0 stands for format_version.
+  uint32_t min_reader_version = 0;
   uint64_t hash = 0;
   uint64_t base_hash = 0;
 
@@ -72,8 +73,8 @@ struct EncodedMapChange {
 ByteVector encode_map_delta(MapHead base, const MapChange& change);
 ByteVector encode_map_snapshot(const ClusterMap& map);
 
-// Removes one change from the front of `update`.
-Result<EncodedMapChange> consume_map_change(ByteSpan& update);
+// Removes one change from the front of `update`. Only an unsupported format fails with EPROTO.
+Result<EncodedMapChange> consume_map_change(ByteSpan& update, const MapSupport& support = {});
 
 // Returns the version that `change` makes of `base`, which a snapshot ignores. Fails unless that
 // version passes check_map_structure.

@@ -43,6 +43,9 @@ class MapStore::Subscription final : public Registration {
 MapStore::MapStore(size_t history_length, MapFinder find_map)
     : history_length_(history_length), find_map_(std::move(find_map)) {}
 
+MapStore::MapStore(const MapSupport& support)
+    : history_length_(kDefaultHistoryLength), support_(support) {}
+
 MapPointer MapStore::get_map() const { return map_; }
 
 MapVersion MapStore::get_version() const {
@@ -67,7 +70,9 @@ ByteVector MapStore::encode_update(MapVersion known_version) const {
   if (known_version != 0) record_probe("map.snapshot_fallback");
   // Encoding takes milliseconds, for which a shard that applies a delta must not wait.
   const std::scoped_lock lock(snapshot_mutex_);
-  if (const MapPointer map = get_map(); map->version != snapshot_version_) {
+  const MapPointer map = get_map();
+  if (support_.is_read_only && map->format_version > support_.max_cluster_version) return {};
+  if (map->version != snapshot_version_) {
     snapshot_ = encode_map_snapshot(*map);
     snapshot_version_ = map->version;
   }
@@ -79,8 +84,12 @@ Result<void> MapStore::apply_update(ByteSpan update) {
   const MapPointer initial_map = get_map();
   Result<void> result;
   while (result && !update.empty()) {
-    result = consume_map_change(update).and_then(
-        [this](const EncodedMapChange& change) { return apply_change(change); });
+    const Result<EncodedMapChange> change = consume_map_change(update, support_);
+    result = change.and_then(std::bind_front(&MapStore::apply_change, this));
+    if (!change && change.error().code == EPROTO) {
+      const std::scoped_lock state_lock(mutex_);
+      format_support_ = result;
+    }
   }
   if (get_map() == initial_map) return result;
   notify_subscribers();
@@ -88,9 +97,14 @@ Result<void> MapStore::apply_update(ByteSpan update) {
   return result;
 }
 
+Result<void> MapStore::check_format_support() const {
+  const std::scoped_lock lock(mutex_);
+  return format_support_;
+}
+
 void MapStore::prepare_delta(ByteSpan delta) {
   const MapPointer map = get_map();
-  const Result<EncodedMapChange> change = consume_map_change(delta);
+  const Result<EncodedMapChange> change = consume_map_change(delta, support_);
   if (map == nullptr || !change || change->header.get_base_head() != map->get_head()) return;
   MapPointer successor = apply_map_change(map.get(), *change).value_or(nullptr);
   const std::scoped_lock lock(update_mutex_);

@@ -13,6 +13,7 @@
 #include "base/result.hpp"
 #include "io/reactor.hpp"
 #include "map/cluster_map.hpp"
+#include "map/map_support.hpp"
 
 namespace symblock {
 
@@ -27,6 +28,7 @@ class MapStore {
 
   // Keeps at most `history_length` deltas. Simulated processes share maps through `find_map`.
   explicit MapStore(size_t history_length = kDefaultHistoryLength, MapFinder find_map = {});
+  explicit MapStore(const MapSupport& support);
 
   // Returns null until the first update.
   [[nodiscard]] MapPointer get_map() const;
@@ -34,9 +36,12 @@ class MapStore {
   [[nodiscard]] MapVersion get_version() const;
 
   // Returns what takes a store from `known_version` to the newest version: deltas or a snapshot.
+  // It is empty if a snapshot would lack the fields of a later cluster version.
   [[nodiscard]] ByteVector encode_update(MapVersion known_version) const;
   // Skips versions that the store has. Fails if `update` is malformed or from a forked history.
   Result<void> apply_update(ByteSpan update);
+  // Fails if apply_update has ever refused a change for its format version.
+  [[nodiscard]] Result<void> check_format_support() const;
   // Decodes an uncommitted `delta` without publishing it, so that applying it later takes no time.
   void prepare_delta(ByteSpan delta);
 
@@ -70,6 +75,7 @@ class MapStore {
 
   const size_t history_length_;
   const MapFinder find_map_;
+  const MapSupport support_;
   std::mutex update_mutex_;  // Serializes decoding, which readers of the map do not wait for.
   MapPointer prepared_map_;
 
@@ -85,6 +91,7 @@ class MapStore {
   std::deque<HistoryEntry> history_;  // Consecutive versions, ending with map_.
   size_t history_size_ = 0;           // In bytes.
   std::optional<Timestamp> fetch_claim_time_;
+  Result<void> format_support_;
 
   std::mutex subscriber_mutex_;
   std::vector<std::shared_ptr<Subscriber>> subscribers_;

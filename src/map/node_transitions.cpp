@@ -5,6 +5,7 @@
 
 #include "base/test_hooks.hpp"
 #include "map/catalog_transitions.hpp"
+#include "map/cluster_version.hpp"
 #include "map/drain_transitions.hpp"
 #include "map/failure_domains.hpp"
 #include "map/interim_homes.hpp"
@@ -102,6 +103,7 @@ void close_node_sessions(MapEditor& editor, NodeId id) {
 }  // namespace
 
 Result<void> check_admission(const ClusterMap& map, const Node& node) {
+  if (auto result = check_node_version(node, map.settings.cluster_version); !result) return result;
   if (auto domain = choose_failure_domain(map, node); !domain)
     return tl::unexpected(domain.error());
   const Node* known = map.find_node(node.name);

@@ -74,8 +74,9 @@ Result<std::vector<std::string>> fetch_maps(const ClusterConfig& config,
   for (MapFetcher& fetcher : fetchers) {
     const NodeConfig& node = fetcher.get_node();
     MapStore& store = fetcher.get_store();
-    Result<void> result;
-    if (store.get_map() == nullptr && !node.data_directory.empty()) {
+    // A node with a later format is not unreachable, and may have the newest map.
+    Result<void> result = store.check_format_support();
+    if (result && store.get_map() == nullptr && !node.data_directory.empty()) {
       result = load_stored_map(node.data_directory, config.cluster_id, store);
     }
     if (result && store.get_map() == nullptr) {

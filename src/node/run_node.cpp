@@ -305,7 +305,7 @@ Result<void> serve_agent(
     directory = vhost::SocketDirectory::lock_directory(vhost_user_directory);
     if (!directory) return tl::unexpected(directory.error());
   }
-  MapStore store;
+  MapStore store{MapSupport{.is_read_only = true}};
   const auto nbd = start_nbd(store);
   if (!nbd) return tl::unexpected(nbd.error());
   if (directory->is_open()) {

@@ -39,17 +39,21 @@ ByteSpan remove_padding(ByteSpan log) {
 
 Result<void> load_stored_map(const std::filesystem::path& data_directory, uint64_t cluster_id,
                              MapStore& store) {
+  const auto make_map_error = [&](const Error& error) {
+    return make_error(error.code, "cannot use the map in data_dir {}: {}", data_directory.string(),
+                      error.message);
+  };
   const auto snapshot = load_stored_file(data_directory, kMapFile);
   if (!snapshot) return tl::unexpected(snapshot.error());
   if (const auto applied = store.apply_update(snapshot->value_or(ByteVector())); !applied) {
-    return make_error(applied.error().code, "cannot use the map in data_dir {}: {}",
-                      data_directory.string(), applied.error().message);
+    return make_map_error(applied.error());
   }
   const auto log = load_stored_file(data_directory, kLogFile);
   if (!log) return tl::unexpected(log.error());
   // Deltas are stored before they are decoded. The node has never used one that does not apply.
   if (const auto applied = store.apply_update(remove_padding(log->value_or(ByteVector())));
       !applied) {
+    if (!store.check_format_support()) return make_map_error(applied.error());
     spdlog::warn("ignoring the rest of {}: {}", (data_directory / kLogFile.file_name).string(),
                  applied.error().message);
   }

@@ -26,7 +26,7 @@ Result<void> write_config_files(const std::filesystem::path& directory) {
 
 Result<void> write_fixture(const std::filesystem::path& directory) {
   ClusterMap map = make_sample_map();
-  map.format_version = kMapFormatVersion;
+  map.format_version = kMaxClusterVersion;
   const ByteVector delta = encode_map_delta(map.get_head(), make_sample_map_change());
   return create_private_directory(directory)
       .and_then([&] {

@@ -31,9 +31,10 @@ bool apply_update(ByteSpan update) {
 
 // Lets a mutation change the size of a snapshot's body.
 ByteVector add_header(ByteSpan body) {
-  ByteVector update = pack_values(MapChangeHeader{.checksum = kConstantChecksum ^ kMapFormatVersion,
-                                                  .body_size = static_cast<uint32_t>(body.size()),
-                                                  .version = 1000});
+  ByteVector update =
+      pack_values(MapChangeHeader{.checksum = kConstantChecksum ^ kFirstClusterVersion,
+                                  .body_size = static_cast<uint32_t>(body.size()),
+                                  .version = 1000});
   append_bytes(update, body);
   return update;
 }

@@ -52,7 +52,7 @@ class ClusterAdmin {
   }
 
   std::unique_ptr<UringReactor> reactor_;
-  MapStore store_;
+  MapStore store_{MapSupport{.is_read_only = true}};
   Identity identity_;
   AdminClient client_;
   Duration timeout_;

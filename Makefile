@@ -70,6 +70,7 @@ lint: configure-tests packages-lint
 	MYPYPATH=tools $(PYTHON) -m mypy --explicit-package-bases $(call find_sources,py,tools)
 	$(PYTHON) tools/check_definitions.py src tools tests/simulation
 	$(PYTHON) tools/check_layers.py src
+	$(PYTHON) tools/check_links.py .
 	run-clang-tidy-19 -p build/test -j $(JOBS) -quiet
 
 format: packages-lint

@@ -58,7 +58,7 @@ not depend on histories. Collection can still move a damaged block while its rep
 within a failure timeout.
 
 **A tombstone without older data is collected from a history too.** At first such tombstones went only with their snapshot, and
-did not count toward the limit on trims. A tester trimmed 2 GiB of an empty volume after each snapshot. A tombstone that the next trim
+did not count toward the limit on trims. An independent test trimmed 2 GiB of an empty volume after each snapshot. A tombstone that the next trim
 replaced before its collection then stayed, and kept all later ones. After ten rounds their index pages had taken the whole capacity of 147 MiB, with
 8 MiB stored, and trims hung. Now the capacity is back after one round. A collection leaves the same entries as one just before the next write, so
 repairs and rebuilds needed no new rule. While only one replica has collected, each comparison lists that extent.

@@ -25,15 +25,16 @@ install(FILES ${packaging_directory}/symblock.bash DESTINATION share/bash-comple
         RENAME symblock)
 install(DIRECTORY ${packaging_directory}/monitoring DESTINATION share/symblock)
 install(DIRECTORY docs/ examples workloads DESTINATION ${documentation_directory})
-install(FILES CHANGELOG.md README.md DESTINATION ${documentation_directory})
+install(FILES CHANGELOG.md DESTINATION ${documentation_directory})
 install(FILES LICENSE DESTINATION ${documentation_directory} RENAME copyright)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "The symblock project")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "symmetric active-active block storage cluster")
 set(CPACK_PACKAGE_DESCRIPTION
-    "Controllers with mirrored RAM caches serve thin volumes over NBD and a C
-library. This package has every node role, the command line and the library.")
+    "Controllers with mirrored RAM caches serve thin volumes over NVMe/TCP,
+vhost-user-blk, NBD and a C library. This package has every node role, the
+command line and the library.")
 set(CPACK_STRIP_FILES ON)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION admin)

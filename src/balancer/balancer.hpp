@@ -1,4 +1,4 @@
-// The placement policy for slices that have all their copies. docs/balancing.md describes it.
+// The placement policy for slices that have all their copies (docs/control-plane.md).
 #pragma once
 
 #include <cstdint>

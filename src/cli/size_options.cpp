@@ -19,7 +19,7 @@ void add_size_options(CLI::App& command, SizeSettings& settings, const SizeOptio
       "--pool-replicas", settings.pool_replica_count,
       fmt::format("Replicas of each block in the pool: 2 or 3 ({})", notes.pool_replica_count));
   command.add_option("--slices", settings.slice_count,
-                     "Base slices (default: 4096, and at least 16 per shard)");
+                     "Base slices (default: at least 4096, 16 per shard and 1 per 16M of cache)");
 }
 
 }  // namespace symblock

@@ -1,4 +1,4 @@
-// The map's part in planned shutdowns. docs/operations.md describes the behavior.
+// The map's part in planned shutdowns. docs/nodes.md describes the behavior.
 #pragma once
 
 #include <cstddef>

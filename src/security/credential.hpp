@@ -1,4 +1,4 @@
-// The keys with which processes authenticate. docs/security.md describes their hierarchy:
+// The keys with which processes authenticate. docs/security-model.md has their hierarchy:
 // the cluster key derives each administrator's key, which derives the keys of the hosts that this
 // administrator has created or rekeyed.
 #pragma once

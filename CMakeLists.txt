@@ -58,6 +58,8 @@ if(SYMBLOCK_TESTS)
   include(GoogleTest)
   add_custom_target(unit_tests)
   file(GLOB_RECURSE test_files CONFIGURE_DEPENDS tests/*/CMakeLists.txt)
+else()
+  set(test_files tests/next_release/CMakeLists.txt)
 endif()
 
 # Defines the GoogleTest executable NAME_test from the current directory's *_test.cpp files.

@@ -310,6 +310,7 @@
 - [Files that were used without a check of their owner](file-ownership.md)
 - [A first use by the manual](first-use.md)
 - [Version 4 of the protocol and the map](format-4.md)
+- [Rolling upgrades](rolling-upgrades.md)
 - [Protocol versions and the upgrade from 0.1.0](protocol-versions.md)
 - [A refused node that had converted its files](release-probe.md)
 - [A write that 0.2.0 left unfinished replaced a newer one](writes-of-an-earlier-release.md)

@@ -67,6 +67,9 @@ Result<CacheIdentity> open_cache_memory(MutableByteSpan memory, const CacheIdent
                       "and {} bytes; drain the controller and delete its cache to change them",
                       header.shard_count, header.size, identity.shard_count, memory.size());
   }
+  static_assert(kCacheFormatVersion == 4,
+                "a start must not convert to a later format before the map's cluster_version "
+                "allows it: see docs/stored-formats.md");
   if (header.format_version != kCacheFormatVersion) {
     store_value(memory.data() + offsetof(CacheHeader, format_version), kCacheFormatVersion);
     order_stores();

@@ -4,6 +4,7 @@
 #include "config/cluster_config.hpp"
 #include "config/key_file.hpp"
 #include "management/cluster_destage.hpp"
+#include "management/cluster_upgrade.hpp"
 #include "management/command_error.hpp"
 
 namespace symblock {
@@ -54,10 +55,22 @@ std::string describe_stored_data(const std::vector<std::string>& names) {
                      format_name_list(names));
 }
 
+void print_upgrade(const Json& result, bool is_json) {
+  if (is_json) return print_json(result);
+  const auto version = result["cluster_version"].get<uint32_t>();
+  if (version == result["previous_cluster_version"]) {
+    return fmt::print("The cluster already has version {}, the highest that its nodes support.\n",
+                      version);
+  }
+  fmt::print("The cluster has version {}. {}\n", version,
+             result["can_upgrade"] ? "Its nodes support a higher one: repeat the command."
+                                   : "Now upgrade the hosts that 'symblock status' names.");
+}
+
 }  // namespace
 
 void add_cluster_commands(CLI::App& root, CommandOptions& client) {
-  CLI::App& noun = add_noun(root, "cluster", "Stop, resume or rekey the whole cluster");
+  CLI::App& noun = add_noun(root, "cluster", "Stop, resume, upgrade or rekey the whole cluster");
   const auto stop_cluster = [&client](ClusterConnection& connection) {
     const std::vector<std::string> damaged_names = destage_cluster(connection);
     print_message(describe_stored_data(damaged_names) + " The machines can be powered off.");
@@ -70,6 +83,11 @@ void add_cluster_commands(CLI::App& root, CommandOptions& client) {
                           stop_cluster);
   add_change_command(noun, "resume", "Cache writes again after a stop", client,
                      AdminOperation::kResumeCluster);
+  add_client_command(noun, "upgrade",
+                     "Finish a rolling upgrade, after which no node can be downgraded", client,
+                     [&client](ClusterConnection& connection) {
+                       print_upgrade(upgrade_cluster(connection), client.is_json);
+                     });
   add_rekey_command(noun, client);
 }
 

@@ -2,6 +2,7 @@
 
 #include "http/paging.hpp"
 #include "management/administrator_operations.hpp"
+#include "management/cluster_upgrade.hpp"
 #include "management/command_error.hpp"
 #include "management/status_description.hpp"
 
@@ -54,6 +55,9 @@ void add_cluster_routes(ApiRoutes& routes) {
        [](ApiCall& call) {
          return describe_status(require_success(fetch_status(call.connection)), false);
        }},
+      {"POST", "/v1/cluster/upgrade", "upgradeCluster",
+       "Finish a rolling upgrade, after which no node can be downgraded", kAdministrator, kObject,
+       {}, [](ApiCall& call) { return upgrade_cluster(call.connection); }},
       {"GET", "/v1/audit", "listAuditEntries", "The audit log, newest first", kViewer, kPage,
        add_page_parameters({
            {"administrator", kString, "Only this one's requests"},

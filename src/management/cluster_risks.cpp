@@ -6,6 +6,7 @@
 #include "base/units.hpp"
 #include "block/storage_limits.hpp"
 #include "management/balancer_description.hpp"
+#include "management/cluster_upgrade.hpp"
 #include "management/description.hpp"
 #include "management/etcd_status.hpp"
 #include "management/redundancy_estimate.hpp"
@@ -315,6 +316,7 @@ RiskList find_warnings(const ClusterStatus& status) {
                            "A deleted administrator can use the keys that it issued to these hosts",
                            "Run 'symblock host rekey' for each.");
   }
+  add_version_warnings(*status.map, warnings);
   return warnings;
 }
 

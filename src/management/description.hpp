@@ -1,6 +1,7 @@
 // Helpers for the values and messages that operations return.
 #pragma once
 
+#include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
 #include <string>

@@ -44,6 +44,7 @@ Json describe_node(const ClusterStatus& status, const Node& node, const CopyCoun
       {"failure_domain", node.failure_domain},
       {"has_ecc_memory",
        metrics != nullptr && metrics->has_ecc_memory ? Json(*metrics->has_ecc_memory) : Json()},
+      {"max_cluster_version", node.max_cluster_version},
       {"shards", node.shard_count},
       {"capacity_bytes", total.capacity_bytes},
       {"used_bytes", total.used_bytes},

@@ -1,6 +1,7 @@
 #include "management/status_description.hpp"
 
 #include "management/cluster_risks.hpp"
+#include "management/cluster_upgrade.hpp"
 #include "management/etcd_status.hpp"
 #include "management/node_description.hpp"
 #include "management/redundancy_estimate.hpp"
@@ -52,6 +53,7 @@ Json describe_status(const ClusterStatus& status, bool is_abbreviated) {
             {"without_home", summary.without_home_count},
             {"pool_offline", summary.pool_offline_count},
             {"lost", summary.lost_count}}},
+          {"versions", describe_versions(*status.map)},
           {"risks", find_risks(status).format_entries(is_abbreviated)},
           {"warnings", find_warnings(status).format_entries(is_abbreviated)},
           {"etcd_members", describe_etcd_members(status)},

@@ -32,8 +32,10 @@ constexpr Duration kEtcdTimeout = std::chrono::seconds(5);
 // Fetches one node's map. A node sends it even if it refuses the connection for lack of admission.
 class MapFetcher final : private MessageHandler {
  public:
-  MapFetcher(Reactor& reactor, const ClusterConfig& config, const NodeConfig& node)
+  MapFetcher(Reactor& reactor, const ClusterConfig& config, const NodeConfig& node,
+             const MapSupport& support)
       : node_(node),
+        store_(support),
         messenger_(
             reactor, store_,
             {.cluster_id = config.cluster_id, .name = "reseed", .credential = config.credential},
@@ -56,21 +58,20 @@ class MapFetcher final : private MessageHandler {
   bool is_finished_ = false;
 };
 
-// Leaves the newest of the nodes' maps in `newest`, and returns the nodes that provided none.
-Result<std::vector<std::string>> fetch_maps(const ClusterConfig& config,
-                                            const std::vector<NodeConfig>& nodes,
-                                            MapStore& newest) {
+// Calls `handle_map` until it fails. The store has the node's map, unless that provided none.
+Result<void> fetch_each_map(
+    const ClusterConfig& config, const std::vector<NodeConfig>& nodes, const MapSupport& support,
+    const std::function<Result<void>(const NodeConfig&, const MapStore&)>& handle_map) {
   const auto reactor = UringReactor::create(kControlReactorOptions);
   if (!reactor) return tl::unexpected(reactor.error());
   std::list<MapFetcher> fetchers;
-  for (const NodeConfig& node : nodes) fetchers.emplace_back(**reactor, config, node);
+  for (const NodeConfig& node : nodes) fetchers.emplace_back(**reactor, config, node, support);
   const Timestamp deadline = (*reactor)->get_time() + kFetchTimeout;
   while (!std::ranges::all_of(fetchers, &MapFetcher::is_finished) &&
          (*reactor)->get_time() < deadline) {
     (*reactor)->run_once(std::chrono::milliseconds(10));
   }
 
-  std::vector<std::string> unreachable_nodes;
   for (MapFetcher& fetcher : fetchers) {
     const NodeConfig& node = fetcher.get_node();
     MapStore& store = fetcher.get_store();
@@ -79,23 +80,35 @@ Result<std::vector<std::string>> fetch_maps(const ClusterConfig& config,
     if (result && store.get_map() == nullptr && !node.data_directory.empty()) {
       result = load_stored_map(node.data_directory, config.cluster_id, store);
     }
-    if (result && store.get_map() == nullptr) {
-      unreachable_nodes.push_back(node.name);
-    } else if (result) {
-      result = newest.apply_update(store.encode_update(0)).and_then([&] {
-        return check_descent(*store.get_map(), *newest.get_map());
-      });
-      if (!result) {
-        result.error().message +=
-            "; to discard one history, stop its nodes and delete the file 'map' in their data_dir, "
-            "and any 'map-log'";
-      }
-    }
+    if (result) result = handle_map(node, store);
     if (!result) {
       return make_error(result.error().code, "node {}: {}", node.name, result.error().message);
     }
   }
-  return unreachable_nodes;
+  return {};
+}
+
+// Leaves the newest of the nodes' maps in `newest`, and returns the nodes that provided none.
+Result<std::vector<std::string>> fetch_maps(const ClusterConfig& config,
+                                            const std::vector<NodeConfig>& nodes,
+                                            MapStore& newest) {
+  std::vector<std::string> unreachable_nodes;
+  const auto merge_map = [&](const NodeConfig& node, const MapStore& store) -> Result<void> {
+    if (store.get_map() == nullptr) {
+      unreachable_nodes.push_back(node.name);
+      return {};
+    }
+    Result<void> result = newest.apply_update(store.encode_update(0)).and_then([&] {
+      return check_descent(*store.get_map(), *newest.get_map());
+    });
+    if (!result) {
+      result.error().message +=
+          "; to discard one history, stop its nodes and delete the file 'map' in their data_dir, "
+          "and any 'map-log'";
+    }
+    return result;
+  };
+  return fetch_each_map(config, nodes, {}, merge_map).map([&] { return unreachable_nodes; });
 }
 
 // As fetch_maps, for the nodes of the cluster file and those of every newer map that they provide.
@@ -279,10 +292,18 @@ MapPointer fetch_database_map(const ClusterConfig& config) {
 
 MapVersion fetch_newest_node_version(const ClusterConfig& config) {
   MapStore store;
-  if (const auto result = collect_maps(config, store); !result) {
-    spdlog::warn("{}", result.error().message);
-  }
-  return store.get_version();
+  const auto collected = collect_maps(config, store);
+  MapVersion version = store.get_version();
+  if (collected) return version;
+  spdlog::warn("{}", collected.error().message);
+  // An etcd member may be upgraded after the nodes, and must still detect its own rollback.
+  const auto include_version = [&](const NodeConfig& /*node*/, const MapStore& node_store) {
+    version = std::max(version, node_store.get_version());
+    return Result<void>();
+  };
+  std::ignore =
+      fetch_each_map(config, list_storage_nodes(config), {.is_read_only = true}, include_version);
+  return version;
 }
 
 ReseedReport reseed_map_database(const ClusterConfig& config, const ReseedOptions& options) {

@@ -295,6 +295,9 @@ Task<Result<OpenedLog>> open_log(File& file, Superblock initial, SegmentTable& s
   co_await prefetcher.wait_for_reads();
   if (!result) co_return tl::unexpected(result.error());
 
+  static_assert(kPoolFormatVersion == 4,
+                "a start must not convert to a later format before the map's cluster_version "
+                "allows it: see docs/stored-formats.md");
   log.superblock.format_version = kPoolFormatVersion;
   log.superblock.durable_sequence = log.end.sequence;
   for (LogPosition& hint : log.superblock.replay_hints) {

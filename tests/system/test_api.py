@@ -59,6 +59,7 @@ ROUTE_CALLS = [
     ("administrator", "POST /v1/administrators", {"name": "monitor", "role": "viewer"}),
     ("viewer", "GET /v1/administrators", None),
     ("administrator", "DELETE /v1/administrators/monitor", None),
+    ("administrator", "POST /v1/cluster/upgrade", None),
     ("viewer", "GET /v1/audit", None),
 ]
 

@@ -90,6 +90,7 @@ COMMAND_LINES = """
     etcd check-stop etcd-1 --cluster-file {directory}/cluster.toml
     etcd prepare-exit etcd-1 --cluster-file {directory}/cluster.toml
     etcd reseed --dir {directory}
+    cluster upgrade
     cluster stop
     cluster resume
     down --dir {directory} --accept-data-loss

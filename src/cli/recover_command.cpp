@@ -70,7 +70,10 @@ void print_acceptance(const RecoveryReport& report) {
              fmt::join(report.accepted_names, ", "));
   std::vector<std::string> zeroed_names;
   for (const Json& volume : report.volumes) {
-    if (volume["has_lost_pool_data"]) zeroed_names.push_back(volume["name"]);
+    if (volume["has_lost_pool_data"] &&
+        std::ranges::count(report.accepted_names, volume["name"].get<std::string>()) != 0) {
+      zeroed_names.push_back(volume["name"]);
+    }
   }
   if (zeroed_names.empty()) return;
   fmt::print(
@@ -80,10 +83,14 @@ void print_acceptance(const RecoveryReport& report) {
 }
 
 void print_recovery(const RecoveryReport& report, const RecoveryOptions& options, bool is_json) {
-  if (is_json)
-    return print_json({{"volumes", report.volumes},
-                       {"accepted", options.accept_data_loss},
-                       {"marks", describe_marks(report.marks)}});
+  if (is_json) {
+    Json result = {{"volumes", report.volumes},
+                   {"accepted", options.accept_data_loss && !report.refusal},
+                   {"accepted_volumes", report.accepted_names},
+                   {"marks", describe_marks(report.marks)}};
+    if (report.refusal) result["error"] = describe_error(*report.refusal);
+    return print_json(result);
+  }
   report.accepted_names.empty() ? print_affected_volumes(report.volumes) : print_acceptance(report);
   print_hosts(report.volumes);
   if (options.accept_data_loss) print_marks(report.marks);
@@ -93,14 +100,18 @@ void print_recovery(const RecoveryReport& report, const RecoveryOptions& options
 
 void add_recover_command(CLI::App& root, CommandOptions& client) {
   const auto options = std::make_shared<RecoveryOptions>();
-  CLI::App& command = add_client_command(
-      root, "recover", "List lost and offline ranges, or accept their loss", client,
-      [options, &client](ClusterConnection& connection) {
-        print_recovery(recover_volumes(connection, *options), *options, client.is_json);
-      });
+  CLI::App& command =
+      add_client_command(root, "recover", "List lost and offline ranges, or accept their loss",
+                         client, [options, &client](ClusterConnection& connection) {
+                           const RecoveryReport report = recover_volumes(connection, *options);
+                           print_recovery(report, *options, client.is_json);
+                           if (report.refusal) throw GuardError(*report.refusal);
+                         });
   CLI::Option* names =
       command.add_option("VOLUME", options->volume_names, "The volumes (default: list all)");
-  command.add_flag("--all", options->selects_all, "Select every volume that has lost data")
+  command
+      .add_flag("--all", options->selects_all,
+                "Select every volume that has lost data, and skip attached ones")
       ->excludes(names);
   CLI::Option* acceptance = command.add_flag("--accept-data-loss", options->accept_data_loss,
                                              "Bring the volumes online without their lost writes");

@@ -111,7 +111,8 @@ void require_no_pool_loss(const ClusterMap& map, const std::set<VolumeId>& lost_
 
 // An old connection only gets errors, but a client that reconnects by itself would miss the
 // rollback.
-Result<void> check_detachment(const ClusterMap& map, const HostReports& reports) {
+Result<void> check_detachment(const ClusterMap& map, const HostReports& reports,
+                              std::string_view outcome = "no loss was accepted") {
   std::string lines;
   for (const auto& [id, hosts] : reports.attached_hosts) {
     if (hosts.pre_loss_names.empty()) continue;
@@ -125,18 +126,16 @@ Result<void> check_detachment(const ClusterMap& map, const HostReports& reports)
   }
   return make_error(
       EBUSY,
-      "no loss was accepted, because these hosts have stayed attached since before it:\n{}"
+      "{}, because these hosts have stayed attached since before it:\n{}"
       "Unmount and disconnect the volumes there, or run 'symblock host fence', and repeat the "
       "command. A host with an NQN counts as attached until it is fenced or its grant is revoked. "
       "If none of their clients reconnects by itself, you can add --ignore-attached instead.",
-      lines);
+      outcome, lines);
 }
 
-// Returns the hosts of the volumes `lost_ids`, and throws if they prevent the acceptance.
-std::map<VolumeId, AttachedHosts> fetch_lost_volume_hosts(ClusterConnection& connection,
-                                                          const ClusterMap& map,
-                                                          const std::set<VolumeId>& lost_ids,
-                                                          bool needs_detachment) {
+// Returns the hosts of the volumes `lost_ids`, once they have detached or at a timeout.
+HostReports fetch_lost_volume_hosts(ClusterConnection& connection, const ClusterMap& map,
+                                    const std::set<VolumeId>& lost_ids, bool needs_detachment) {
   if (lost_ids.empty()) return {};
   // Another connection keeps this one at `map`, so that no later loss is accepted unseen.
   ClusterConnection query_connection(connection.get_config(), connection.get_notice_handler());
@@ -147,12 +146,29 @@ std::map<VolumeId, AttachedHosts> fetch_lost_volume_hosts(ClusterConnection& con
                   [&](const auto& entry) { return !lost_ids.contains(entry.first); });
     return needs_detachment ? check_detachment(map, reports) : reports.completeness;
   });
-  if (!detachment && detachment.error().code == EBUSY) {
-    throw GuardError({"--ignore-attached"}, "{}", detachment.error().message);
+  if (!detachment && !needs_detachment) connection.report_warning(detachment.error().message);
+  return reports;
+}
+
+GuardError make_attachment_error(const Error& error) {
+  return {{"--ignore-attached"}, "{}", error.message};
+}
+
+// Returns the volumes whose hosts prevent their acceptance. Throws if no other may be accepted.
+std::set<VolumeId> select_skipped_volumes(const ClusterMap& map, const HostReports& reports,
+                                          size_t lost_count, bool allows_skipping) {
+  const Result<void> detachment = check_detachment(map, reports);
+  if (detachment) return {};
+  if (detachment.error().code != EBUSY) require_success(detachment);
+  std::set<VolumeId> skipped_ids;
+  for (const auto& [id, hosts] : reports.attached_hosts) {
+    if (!hosts.pre_loss_names.empty()) skipped_ids.insert(id);
   }
-  if (needs_detachment) require_success(detachment);
-  if (!detachment) connection.report_warning(detachment.error().message);
-  return std::move(reports.attached_hosts);
+  // Without all reports, the other volumes may be attached too.
+  if (!allows_skipping || !reports.completeness || skipped_ids.size() == lost_count) {
+    throw make_attachment_error(detachment.error());
+  }
+  return skipped_ids;
 }
 
 // Includes open attachments, because those of a host that has crashed stay open.
@@ -247,24 +263,35 @@ RecoveryReport recover_volumes(ClusterConnection& connection, const RecoveryOpti
   const MapPointer map =
       fetch_decided_map(connection, options.accept_data_loss ? kAdminTimeout : kListingTimeout);
   std::set<VolumeId> lost_ids;
-  AdminRequest request{.operation = AdminOperation::kAcceptLoss};
   for (const Volume* volume : select_volumes(*map, options)) {
-    if (has_unaccepted_loss(*map, *volume) && lost_ids.insert(volume->id).second) {
-      request.names.push_back(volume->name);
-      request.ids.push_back(volume->id);
-    }
+    if (has_unaccepted_loss(*map, *volume)) lost_ids.insert(volume->id);
   }
   if (options.accept_data_loss && !options.zeroes_lost_data) require_no_pool_loss(*map, lost_ids);
   const bool needs_detachment =
       options.accept_data_loss && !options.ignores_attached && !options.detaches;
-  RecoveryReport report{
-      .volumes = describe_affected_volumes(
-          *map, options, fetch_lost_volume_hosts(connection, *map, lost_ids, needs_detachment))};
+  const HostReports hosts = fetch_lost_volume_hosts(connection, *map, lost_ids, needs_detachment);
+  std::set<VolumeId> skipped_ids;
+  if (needs_detachment) {
+    skipped_ids = select_skipped_volumes(*map, hosts, lost_ids.size(), options.selects_all);
+  }
+  RecoveryReport report{.volumes = describe_affected_volumes(*map, options, hosts.attached_hosts)};
   report.marks = list_pre_loss_marks(*map, options);
+  std::erase_if(report.marks,
+                [&](const InterruptionMark& mark) { return skipped_ids.contains(mark.volume_id); });
   report_inherited_losses(connection, *map, options);
   if (!options.accept_data_loss) return report;
-  if (!lost_ids.empty()) connection.apply_change(request);
+  AdminRequest request{.operation = AdminOperation::kAcceptLoss};
+  for (const VolumeId id : lost_ids) {
+    if (skipped_ids.contains(id)) continue;
+    request.names.push_back(map->find_volume(id)->name);
+    request.ids.push_back(id);
+  }
+  if (!request.ids.empty()) connection.apply_change(request);
   report.accepted_names = std::move(request.names);
+  if (!skipped_ids.empty()) {
+    report.refusal = make_attachment_error(
+        check_detachment(*map, hosts, "the loss was not accepted in some volumes").error());
+  }
   if (options.detaches) erase_marks_of_stopped_clients(connection, report.marks);
   return report;
 }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "management/cluster_connection.hpp"
+#include "management/command_error.hpp"
 #include "management/description.hpp"
 #include "management/interruption_marks.hpp"
 
@@ -28,9 +29,11 @@ struct RecoveryReport {
   std::vector<std::string> accepted_names;
   MarkList
       marks;  // Of the clients that a loss, now or once it is accepted, keeps from reconnecting.
+  std::optional<GuardError> refusal;  // Names the volumes that were skipped.
 };
 
-// Accepts all of the selected volumes' losses or none. Throws GuardError or CommandError.
+// Accepts the losses of all named volumes or of none. With selects_all, it skips the volumes that
+// are still attached. Throws GuardError or CommandError if it accepts none.
 RecoveryReport recover_volumes(ClusterConnection& connection, const RecoveryOptions& options);
 
 // Escapes the names, because a process with an administrator's client file chooses its own.

@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import json
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
@@ -109,6 +110,30 @@ def test_recover_refuses_until_an_attached_host_has_gone(start_cluster, detachme
             open_disk(cluster, "disk")
         cluster.run_command("volume", "detach", "disk")
     assert len(open_disk(cluster, "disk").read(4 * MIB)) == 4 * MIB
+
+
+def test_recover_all_skips_only_the_attached_volumes(start_cluster):
+    cluster = start_cluster(destage_age=LONG_DESTAGE_AGE)
+    for name in ("attached", "detached"):
+        create_filled_volume(cluster, name, 4 * MIB)
+    disk = open_disk(cluster, "attached")
+    lose_all_caches(cluster)
+    cluster.run_command("recover", "attached", "detached", "--accept-data-loss", expected_status=1)
+    assert list_lost_volumes(cluster) == ["attached", "detached"]
+
+    result = cluster.run_command("recover", "--all", "--accept-data-loss", "--json",
+                                 expected_status=1)
+    report = json.loads(result.stdout)
+    assert (report["accepted"], report["accepted_volumes"]) == (False, ["detached"])
+    assert report["error"]["options"] == ["--ignore-attached"] and report["marks"] == []
+    assert "volume 'attached': agent" in result.stderr and "'detached'" not in result.stderr
+    assert list_lost_volumes(cluster) == ["attached"]
+    assert len(open_disk(cluster, "detached").read(4 * MIB)) == 4 * MIB
+
+    disk.handle.shutdown()
+    report = cluster.run_query("recover", "--all", "--accept-data-loss")
+    assert (report["accepted"], report["accepted_volumes"]) == (True, ["attached"])
+    cluster.wait_for_health()
 
 
 @contextlib.contextmanager

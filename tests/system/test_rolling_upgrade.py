@@ -12,6 +12,8 @@ import nbd
 from fault_campaign.load import LoadOptions
 from harness import find_binary, wait_until
 from host_agent import run_agent
+from test_etcd_membership import restore_without_evidence, roll_back_second_member
+from test_etcd_outages import is_second_member_waiting
 from verified_load import LOAD_FAILURE_TIMEOUT, run_verified_loads
 
 OLD_BINARY = find_binary()
@@ -188,3 +190,16 @@ def test_node_that_is_down_during_the_upgrade_needs_the_new_release(start_cluste
     with run_agent(config_path) as get_uri:
         assert open_export(get_uri("disk")).pread(len(data), 0) == data
         assert "web" not in get_versions(cluster)["hosts_to_upgrade"]
+
+
+def test_old_etcd_member_detects_its_rollback_after_the_upgrade(define_cluster, scratch_directory,
+                                                                monkeypatch):
+    cluster = define_cluster(etcd_members=3, slices=32)
+    with monkeypatch.context() as patch:
+        patch.setenv("SYMBLOCK_BINARY", str(NEW_BINARY))
+        cluster.start()
+    assert get_versions(cluster)["cluster_version"] == 5
+    roll_back_second_member(cluster, scratch_directory, restore_without_evidence)
+    cluster.start_node("etcd-2")
+    cluster.start_node("etcd-3")
+    wait_until(lambda: is_second_member_waiting(cluster), "etcd-2 to wait for etcd-1")

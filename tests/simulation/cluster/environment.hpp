@@ -52,8 +52,9 @@ struct ClusterOptions {
   bool may_fill_pool = false;         // Only for writes to blocks that may be unallocated.
   bool may_fill_file_system = false;  // For any write or flush.
   bool may_fork_map = false;
-  bool has_snapshots = false;  // In a random run.
-  bool has_clones = false;     // Likewise. It requires has_snapshots.
+  bool has_snapshots = false;   // In a random run.
+  bool has_clones = false;      // Likewise. It requires has_snapshots.
+  bool has_front_ends = false;  // Likewise.
   // Otherwise controllers exit like those of 0.2.0, with no final mark and no cache image.
   bool marks_final_state = false;
 

@@ -7,6 +7,7 @@
 #include "map/deleted_volumes.hpp"
 #include "simulation/cluster/backup_workload.hpp"
 #include "simulation/cluster/fault_injector.hpp"
+#include "simulation/cluster/front_end_workload.hpp"
 #include "simulation/cluster/snapshot_workload.hpp"
 
 namespace symblock::simulation {
@@ -108,12 +109,14 @@ ClusterOptions draw_cluster_options(uint64_t seed) {
   if (options.has_snapshots) options.disk_size *= 2;
   options.has_clones = options.has_snapshots && seed % kFirstIsolatedFaultSeed >= kCloneSeedOffset;
   if (options.has_clones) options.disk_size *= has_backups(options) ? 3 : 2;
-  if (seed % kFirstSnapshotSeed >= kFirstIsolatedFaultSeed) {
+  const uint64_t fault_seed = seed % kFirstSnapshotSeed;
+  options.has_front_ends = fault_seed >= kFirstIsolatedFaultSeed + kFrontEndSeedOffset &&
+                           fault_seed < kFirstIsolatedFaultSeed + kCloneSeedOffset;
+  if (fault_seed >= kFirstIsolatedFaultSeed) {
     // Thresholds that follow the noise drain healthy nodes on purpose.
     options.control.slow_drain = make_control_options().slow_drain;
   }
-  if (seed % kFirstSnapshotSeed >= kFirstPrefilledPoolSeed)
-    options.disk_size = 2 * kMinPoolShardCapacity;
+  if (fault_seed >= kFirstPrefilledPoolSeed) options.disk_size = 2 * kMinPoolShardCapacity;
   return options;
 }
 
@@ -199,6 +202,8 @@ void run_simulation(SimulatedCluster& cluster, bool has_faults) {
   if (options.has_snapshots) snapshots.emplace(cluster, workload);
   std::optional<BackupWorkload> backups;
   if (has_backups(options)) backups.emplace(cluster, workload);
+  std::optional<FrontEndWorkload> guest;
+  if (options.has_front_ends) guest.emplace(cluster);
   const uint64_t fault_seed = options.seed % kFirstSnapshotSeed;
   // Single faults presuppose two copies. Overlapping ones may also hit a cluster that is starting.
   const bool are_faults_single = random.draw_chance(0.2);
@@ -217,6 +222,7 @@ void run_simulation(SimulatedCluster& cluster, bool has_faults) {
   } else {
     faults.run_overlapping_faults(random.draw_between(8, 40));
   }
+  if (guest) guest->finish();
   check_final_state(cluster, workload, faults, snapshots, backups);
 }
 

@@ -13,6 +13,8 @@ namespace symblock::simulation {
 inline constexpr uint64_t kFirstIsolatedFaultSeed = 1'000'000'000;
 inline constexpr uint64_t kFirstShutdownSeed = 2'000'000'000;
 inline constexpr uint64_t kFirstPrefilledPoolSeed = 3'000'000'000;
+// From this offset on, the seeds with isolated faults also have a guest with NBD or NVMe paths.
+inline constexpr uint64_t kFrontEndSeedOffset = 300'000'000;
 // The four ranges repeat from here on, with snapshots.
 inline constexpr uint64_t kFirstSnapshotSeed = 4'000'000'000;
 // From this offset on, the seeds of each range with snapshots also have clones.

@@ -49,6 +49,7 @@ void SimulatedCluster::add_node(NodeRole role, uint32_t index) {
   node.shard_count = get_world().get_random().draw_between(
       is_controller ? options.min_controller_shard_count : 1U,
       is_controller ? options.max_controller_shard_count : options.max_pool_shard_count);
+  if (is_controller && options.has_front_ends) node.nvme_endpoint = {host, 4420};
   if (is_controller) environment_.controller_endpoints.push_back(node.control_endpoint);
   nodes_.emplace_back(environment_, std::move(node));
 }
@@ -177,6 +178,10 @@ void SimulatedCluster::wait_for_quiescence(bool has_workload) {
   run_admin_request({.operation = AdminOperation::kPauseBalancer});
   // So do the dirty marks and the snapshots. A refused creation changes only the receipts.
   const auto is_caused_by_workload = [&](const ClusterMap& previous, const ClusterMap& next) {
+    if (environment_.options.has_front_ends && previous.base_slices == next.base_slices &&
+        previous.nodes == next.nodes) {
+      return has_workload;  // A guest's reconnections also change sessions and attachments.
+    }
     return has_workload &&
            (previous.volumes != next.volumes || previous.snapshots != next.snapshots ||
             previous.schedules != next.schedules ||

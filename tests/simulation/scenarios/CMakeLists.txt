@@ -1,2 +1,2 @@
-add_symblock_test(simulation symblock_simulated_cluster symblock_nbd symblock_nvme)
+add_symblock_test(simulation symblock_simulated_cluster)
 target_sources(simulation_test PRIVATE scenario.cpp)

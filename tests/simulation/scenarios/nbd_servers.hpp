@@ -6,36 +6,11 @@
 #include <deque>
 #include <memory>
 
-#include "nbd/nbd_server.hpp"
+#include "simulation/cluster/front_end_servers.hpp"
 #include "simulation/scenarios/scenario.hpp"
 #include "unit/nbd/raw_client.hpp"
 
 namespace symblock::simulation {
-
-// An agent whose thread i listens on port i + 1.
-struct NbdAgent {
-  static constexpr uint16_t kThreadCount = 2;
-
-  NbdAgent(Scenario& scenario, const std::string& name)
-      : process(scenario.get_world(), name),
-        server(store, {.cluster_id = kClusterId,
-                       .control_endpoints = scenario.get_environment().controller_endpoints,
-                       .owner_name = name,
-                       .credential = kNodeCredential,
-                       .max_connection_bytes = 16 * kBlockSize,
-                       .client = scenario.get_environment().options.client}) {
-    for (uint16_t port = 1; port <= kThreadCount; ++port) {
-      workers.push_back(server.add_worker(process.add_reactor()));
-      SYMBLOCK_CHECK(workers.back()->listen({name, port}));
-    }
-  }
-  ~NbdAgent() { process.kill(); }
-
-  Process process;
-  MapStore store;
-  NbdServer server;
-  std::vector<std::unique_ptr<NbdServer::Worker>> workers;
-};
 
 class NbdServers {
  public:
@@ -48,7 +23,9 @@ class NbdServers {
 
   static std::string get_host(size_t agent_index) { return fmt::format("agent-{}", agent_index); }
 
-  void restart_agent(size_t index) { agents_[index].emplace(scenario_, get_host(index)); }
+  void restart_agent(size_t index) {
+    agents_[index].emplace(scenario_.get_environment(), get_host(index));
+  }
   void set_paused(size_t index, bool is_paused) { agents_[index]->process.set_paused(is_paused); }
 
   nbd::RawClient& connect(size_t agent_index, uint16_t port = 1) {

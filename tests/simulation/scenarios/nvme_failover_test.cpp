@@ -3,49 +3,12 @@
 #include <gtest/gtest.h>
 
 #include "base/test_hooks.hpp"
-#include "nvme/gateway.hpp"
+#include "simulation/cluster/front_end_servers.hpp"
 #include "simulation/scenarios/delayed_write.hpp"
 #include "unit/nvme/raw_host.hpp"
 
 namespace symblock::simulation {
 namespace {
-
-// It has a process of its own, so that its pause leaves the controller's shards running.
-struct SimulatedGateway {
-  SimulatedGateway(Scenario& scenario, const Node& owner, uint16_t index)
-      : endpoint{fmt::format("gateway-{}", index), 4420},
-        process(scenario.get_world(), endpoint.host),
-        reactor(process.add_reactor()),
-        map_client(reactor, store,
-                   {.cluster_id = kClusterId, .name = endpoint.host, .credential = kNodeCredential},
-                   {.endpoints = scenario.get_environment().controller_endpoints}),
-        gateway(reactor, store,
-                {.front_end = {.cluster_id = kClusterId,
-                               .control_endpoints = scenario.get_environment().controller_endpoints,
-                               .owner_name = endpoint.host,
-                               .owner_node_name = owner.name,
-                               .owner_incarnation = owner.incarnation,
-                               .credential = kNodeCredential,
-                               .client = scenario.get_environment().options.client},
-                 .thread_index = index,
-                 .thread_count = 2}),
-        listener(
-            reactor.listen(endpoint, std::bind_front(&nvme::Gateway::accept_connection, &gateway))
-                .value()) {
-    map_client.submit({.operation = AdminOperation::kFetchMap}, AdminClient::kNoTimeout,
-                      [this](const auto&) { map_client.stay_connected(); });
-    scenario.wait_until("the gateway has a map", [this] { return store.get_map() != nullptr; });
-  }
-  ~SimulatedGateway() { process.kill(); }
-
-  const Endpoint endpoint;
-  Process process;
-  SimulatedReactor& reactor;
-  MapStore store;
-  AdminClient map_client;
-  nvme::Gateway gateway;
-  std::unique_ptr<Registration> listener;
-};
 
 class MultipathHost {
  public:
@@ -67,7 +30,10 @@ class MultipathHost {
                                 .nvme = {"nqn.host", {kAddress}}});
     change_grant(AdminOperation::kGrantVolumes);
     const Node owner = *scenario.get_map()->find_node(owner_id);
-    for (const uint16_t index : {0, 1}) gateways.emplace_back(scenario, owner, index);
+    for (const uint16_t index : {0, 1}) {
+      const MapStore& store = gateways.emplace_back(scenario.get_environment(), owner, index).store;
+      scenario.wait_until("the gateway has a map", [&] { return store.get_map() != nullptr; });
+    }
   }
 
   void change_grant(AdminOperation operation) {

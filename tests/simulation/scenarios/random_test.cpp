@@ -65,6 +65,22 @@ TEST(Random, ThreePoolReplicasKeepThePromises) {
   check_seeds(kFirstThreeReplicaSeed + kFirstSnapshotSeed, 2);
 }
 
+TEST(Random, FrontEndsKeepThePromises) {
+  check_seeds(kFirstIsolatedFaultSeed + kFrontEndSeedOffset, 12);
+}
+
+TEST(Random, GuestDetectsAnAbandonedWrite) {
+  bool is_detected = false;
+  run_seeds({.first = {.seed = kFirstIsolatedFaultSeed + kFrontEndSeedOffset,
+                       .disabled_rule = "nvme.writer_per_association"},
+             .seed_count = 60},
+            [&](uint64_t, const SeedResult& result) {
+              is_detected = result.failure.starts_with("the guest's block");
+              return !is_detected;
+            });
+  EXPECT_TRUE(is_detected);
+}
+
 // These failed with earlier protocols: see journal/seed-failures.md. A change of the protocol
 // changes what a seed does, so a pass does not show that the bug is fixed.
 TEST(Random, FormerlyFailingSeedsKeepThePromises) {

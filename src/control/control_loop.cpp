@@ -144,7 +144,11 @@ class ControlLoop::Implementation final : private MessageHandler {
   }
 
   bool handle_message(Channel& channel, const Message& message) override {
-    if (!is_running()) return false;
+    if (!is_running()) {
+      // The message is valid, so the log must not report a protocol violation.
+      context_.messenger.close(channel);
+      return true;
+    }
     if (message.type == MessageType::kAdminRequest) {
       return context_.node.role == NodeRole::kController &&
              handle_encoded<AdminEnvelope>(message, [&](AdminEnvelope envelope) {

@@ -1,5 +1,8 @@
 # Journal
 
+Each entry records one design decision or one bug: the problem, the options with their measurements, and what failed. An entry describes the build
+of its time. [The manual](../docs/README.md) describes the current one.
+
 ## Design and source
 
 - [Design review](design-review.md)

@@ -96,3 +96,38 @@ Entries were packed to 9.6 bytes, which took 15% of the CPU when most lookups mi
 - A relocation rewrites a whole page. With 6% of the index cached, collection halves the write rate. [Deltas](random-pool-writes.md) now write less.
 - A checkpoint writes all completion records in one step, and a sole replica's digest visits all its extents with tombstones.
 - A file has at most 16 TiB, and so 12 TiB of data. The synthetic 16 TiB share slots. Their rebuild and scrub were not measured.
+
+## Figures before page deltas
+
+Single runs on a 32-vCPU AMD EPYC VM with one noisy virtual disk: fio measured 1.3 to 2.3 GB/s of sequential writes, and 118,000 to 182,000 random reads a second.
+[The pool](../docs/pool.md#performance) has the commands.
+
+One shard of 2 GiB, in 0.2.0:
+
+| | The whole index cached | 6% of it cached |
+|---|---|---|
+| Filling new space | 1,420 MB/s | 1,930 MB/s |
+| Skewed overwrites with collection | 880 MB/s | 400 MB/s |
+| Their write amplification, and longest step | 1.7, 0.6 ms | 2.5, 0.9 ms |
+
+A large index, in 0.3.0 or earlier. 16 TiB used `--mode synthetic --capacity-gib 16383 --fill-ratio 1`, which generates each initial page after a disk read of its size.
+The two larger runs shared an overloaded machine. With deltas, 4 TiB restart in 2.2 s instead of 1.7 s, and their heap is 694 MiB instead of 546 MiB.
+
+| Data | 100 GiB | 1,000 GiB | 16 TiB |
+|---|---|---|---|
+| Heap, and the cache in it | 47 MiB, 32 MiB | 123 MiB, 32 MiB | 1,236 MiB, 256 MiB |
+| Restart | 0.19 s | 0.85 s | 4.7 s |
+| Reading all pages afterward | 1.8 s | 86 s | 444 s |
+| Uniformly random writes | 38,000/s | 27,000/s | 8,100/s |
+| Deleting all data | 2.8 s | Not measured | 1,053 s |
+| p99 of a step, in the worst of these phases | 0.70 ms | 0.87 ms | 0.79 ms |
+| Longest step | 9.3 ms | 8.3 ms | 49 ms |
+
+One of two real pool nodes, each with one shard and all the data, without load but on an overloaded machine:
+
+| Data | 600 MiB | 6,000 MiB | 524,288 extents of one block, in 2 base slices |
+|---|---|---|---|
+| Resident memory after the restart | 94 MiB | 109 MiB | 258 MiB |
+| `symblock start` after a kill: until it listens, and until health is `ok` | 0.4 s, 2.7 s | 0.2 s, 1.7 s | 1.1 s, 1.4 s |
+| Rebuild of an erased `data_dir` | 7.1 s | 33 s | 34 s |
+| `symblock pool scrub` | 6.1 s | 64 s | 34 s |

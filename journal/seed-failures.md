@@ -123,4 +123,4 @@ With either condition alone they complete within 10 s. With both, 44, 48 and 47 
 That wastes the few admitted requests, but the seed still fails without those refusals, and the script without moves. No test covers the restarts by themselves.
 Sending inherited reads over TCP was not tried: it would help only because the simulated TCP loses nothing.
 
-`Undelete.WritesToAFullPoolWaitForThePurgeOfTheOldestVolumeWithData` got `ENOSPC` in seed 17 of 40. The write had reached the pool before the map with the deletion, which is a [known issue](../docs/known-issues.md). The test now refreshes the hosts' maps first, and passes 300 seeds.
+`Undelete.WritesToAFullPoolWaitForThePurgeOfTheOldestVolumeWithData` got `ENOSPC` in seed 17 of 40. The write had reached the pool before the map with the deletion, which [is fixed](undelete.md#a-write-just-after-a-deletion).

@@ -40,3 +40,9 @@ The price is that a volume that is deleted from a full pool cannot be restored.
 One map version purges volumes with at least 1% of the shard's capacity, so that thousands of small ones do not take a version and a sweep each.
 A shard cannot tell which blocks of a parent its clones need, so parents come last, and such a purge may free nothing.
 A held snapshot needs no rule, because it prevents the deletion.
+
+## A write just after a deletion
+
+A full shard refused writes with `ENOSPC` until it had the map version with the deletion, which could be after the command's reply.
+The controller now queries all pool nodes before it replies. A node adopts the sender's map version before it answers, and a silent one delays the reply by at most half the failure timeout.
+The barrier of a fence was not used, because it waits while a slice is offline. Rule: `control.announce_deletion`. Test: `Undelete.DeletionReturnsOnceThePoolNodesKnowOfIt`.

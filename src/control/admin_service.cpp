@@ -373,6 +373,12 @@ std::optional<AdminReply> AdminService::find_outcome(PendingRequest& request) {
         std::min(awaited_fenced_version_.value_or(map.version), receipt->version);
     return std::nullopt;
   }
+  if ((operation == AdminOperation::kDeleteVolumes ||
+       operation == AdminOperation::kDeleteSealedVolumes) &&
+      receipt->error.code == 0 && is_rule_enabled("control.announce_deletion") &&
+      !is_deletion_announced(request)) {
+    return std::nullopt;
+  }
   if (operation == AdminOperation::kCreateAdministrator && receipt->error.code == 0) {
     return make_key_reply(request.envelope.request, receipt->first_id);
   }
@@ -396,6 +402,19 @@ std::optional<AdminReply> AdminService::find_outcome(PendingRequest& request) {
     if (now < *request.record_deadline) return std::nullopt;
   }
   return AdminReply{.error = receipt->error, .first_id = receipt->first_id};
+}
+
+// A full pool shard refuses writes until it knows that it can purge a volume. A node adopts the
+// sender's map version before it answers a query, and a silent node only costs the query's timeout.
+bool AdminService::is_deletion_announced(PendingRequest& request) {
+  if (request.is_announced == nullptr) {
+    request.is_announced = std::make_shared<bool>(false);
+    collector_.collect_metrics(
+        list_up_node_ids(*context_.get_map(), NodeRole::kPool),
+        [is_announced = request.is_announced](const auto&) { *is_announced = true; }, {},
+        kMaxQueryWait);
+  }
+  return *request.is_announced;
 }
 
 // A pool node without an exact record may have to wait for the others after a power failure.

@@ -38,6 +38,7 @@ class AdminService {
     std::optional<Timestamp> record_deadline{};
     MapVersion checked_version = 0;  // The last one in which a snapshot request was in progress.
     std::optional<Result<void>> precondition{std::in_place};  // Unset while it is being checked.
+    std::shared_ptr<bool> is_announced{};  // For a deletion. Null before its commit.
   };
 
   Result<void> admit_request(const Identity& peer, AdminRequest& request);
@@ -54,6 +55,7 @@ class AdminService {
   void check_pool_space(PendingRequest& request);
   void propose_requests();
   std::optional<AdminReply> find_outcome(PendingRequest& request);
+  bool is_deletion_announced(PendingRequest& request);
   void poll_sequence_records();
   void await_unstaged_writes();
 

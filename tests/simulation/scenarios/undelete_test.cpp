@@ -130,7 +130,6 @@ TEST(Undelete, WritesToAFullPoolWaitForThePurgeOfTheOldestVolumeWithData) {
     scenario.get_checker().begin_volume_deletion(older_volume.id);
     scenario.run_admin_request(
         {.operation = AdminOperation::kDeleteVolumes, .names = {older_volume.name}});
-    scenario.refresh_host_maps();
     scenario.write(0, 0, 8);
     delete_volume(scenario, newer_volume);
     for (uint64_t block = 8; block < kBlocksPerExtent; block += 8) scenario.write(0, block, 8);
@@ -142,6 +141,25 @@ TEST(Undelete, WritesToAFullPoolWaitForThePurgeOfTheOldestVolumeWithData) {
     scenario.finish_scenario();
   };
   run_scenario("pool.purge_before_refusal", script, make_undelete_space_options());
+}
+
+TEST(Undelete, DeletionReturnsOnceThePoolNodesKnowOfIt) {
+  const auto script = [](Scenario& scenario) {
+    const Volume old_volume = write_new_volume(scenario);
+    scenario.get_environment().options.may_fill_pool = false;
+    scenario.use_new_volume(WritePolicy::kWriteThrough);
+    FrameTrap& trap = scenario.add_trap([](const Frame& frame) {
+      return frame.header.type == MessageType::kMapUpdate &&
+             *frame.stream.destination_host != "operator";
+    });
+    scenario.get_world().schedule(2 * kShortDelay, [&] { scenario.release_trap(trap); });
+    scenario.get_checker().begin_volume_deletion(old_volume.id);
+    scenario.run_admin_request(
+        {.operation = AdminOperation::kDeleteVolumes, .names = {old_volume.name}});
+    scenario.write(0, 0, 8);
+    scenario.finish_scenario();
+  };
+  run_scenario("control.announce_deletion", script, make_undelete_space_options());
 }
 
 // The clone has no block of its own, and keeps all of its purged parent's.

@@ -37,6 +37,8 @@ It waits before it gets a request ID, a credit or a connection. Three things rem
   start on credit, with one debt at a time.
 - The prober commits to a FUA write's reply only if no other reply can serve as the probe. It counted a throttled request as such a reply.
 - It holds a buffer, and eight volumes could fill an NVMe host's memory. A volume with waiting requests now gets no further buffer from the second half of a budget.
+- Sixteen volumes with one request of 32 MiB each still filled an agent thread's memory, and stopped a volume without a limit. Volumes with rate limits now have a budget of their own, which doubles the worst case.
+  A budget only for waiting requests would not bound them: a request has its buffer before it is known to wait.
 
 ## Accuracy
 
@@ -57,4 +59,4 @@ fio with four NBD connections and a limit of 2,000 IOPS got 1.024, 1.016 and 1.0
 
 - Homes do not check that a session obeys the limit.
 - A lone session gets 20 ms of tokens at once, and sends them without pacing.
-- Each throttled connection can still hold one request of any size, and those that were admitted before its limit was set.
+- Each throttled connection can still hold one request of any size, and those that were admitted before its limit was set. Many of them delay the other volumes with rate limits.

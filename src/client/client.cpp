@@ -426,8 +426,8 @@ Client::~Client() = default;
 
 Result<void> Client::submit(BlockRequest& request) { return implementation_->submit(request); }
 
-bool Client::has_throttled_requests(VolumeId volume_id) const {
-  return implementation_->get_limiter().has_throttled_requests(volume_id);
+RateLimitState Client::get_rate_limit_state(VolumeId volume_id) const {
+  return implementation_->get_limiter().get_rate_limit_state(volume_id);
 }
 
 void Client::cancel_throttled_requests(const Writer& writer) {

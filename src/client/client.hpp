@@ -7,6 +7,7 @@
 
 #include "base/result.hpp"
 #include "client/block_request.hpp"
+#include "client/rate_limit_state.hpp"
 #include "io/reactor.hpp"
 #include "map/map_store.hpp"
 #include "wire/io_messages.hpp"
@@ -61,8 +62,7 @@ class Client {
   // past the end of the volume, ENODEV, or ESHUTDOWN. Unfinished requests have no mutual order.
   Result<void> submit(BlockRequest& request);
 
-  // Whether requests to the volume are waiting for its rate limit.
-  [[nodiscard]] bool has_throttled_requests(VolumeId volume_id) const;
+  [[nodiscard]] RateLimitState get_rate_limit_state(VolumeId volume_id) const;
   // For the requests of `writer` that wait for a rate limit, when its connection ends. The first
   // completes them with ECANCELED, from the event loop. The second starts them, and later requests
   // repay their tokens. It does nothing while an earlier debt remains.

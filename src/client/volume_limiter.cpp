@@ -35,6 +35,14 @@ void complete_requests(const std::vector<BlockRequest*>& requests, int error) {
 
 }  // namespace
 
+RateLimitState VolumeLimiter::get_rate_limit_state(VolumeId volume_id) const {
+  const VolumeLimits* limits = limits_ != nullptr ? limits_->find_value(volume_id) : nullptr;
+  if (limits == nullptr || !limits->has_rate_limit()) return RateLimitState::kNone;
+  const auto entry = volumes_.find(volume_id);
+  return entry != volumes_.end() && !entry->second.waiting.empty() ? RateLimitState::kThrottled
+                                                                   : RateLimitState::kWithinLimit;
+}
+
 bool VolumeLimiter::try_take_limited_request(BlockRequest& request) {
   if (request.type == RequestType::kFlush || request.type == RequestType::kQueryAllocation) {
     return false;

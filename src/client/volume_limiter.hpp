@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "client/block_request.hpp"
+#include "client/rate_limit_state.hpp"
 #include "io/reactor.hpp"
 #include "wire/token_messages.hpp"
 
@@ -39,10 +40,7 @@ class VolumeLimiter final : private CompletionHandler {
     return limits_ != nullptr && try_take_limited_request(request);
   }
   // See the functions of Client with these names.
-  [[nodiscard]] bool has_throttled_requests(VolumeId volume_id) const {
-    const auto entry = volumes_.find(volume_id);
-    return entry != volumes_.end() && !entry->second.waiting.empty();
-  }
+  [[nodiscard]] RateLimitState get_rate_limit_state(VolumeId volume_id) const;
   void cancel_throttled_requests(const Writer& writer);
   void release_throttled_requests(const Writer& writer);
 

@@ -54,8 +54,8 @@ class AttachedVolume final : private CompletionHandler {
   // As Client::submit. Sets the request's volume, handler and writer.
   Result<void> submit(FrontEndRequest& request, MapVersion base_cut_version = 0);
   [[nodiscard]] bool is_drained() const { return unfinished_count_ == 0; }
-  [[nodiscard]] bool has_throttled_requests() const {
-    return session_.client.has_throttled_requests(target_.volume.id);
+  [[nodiscard]] RateLimitState get_rate_limit_state() const {
+    return session_.client.get_rate_limit_state(target_.volume.id);
   }
   [[nodiscard]] Status get_status() const;
 

@@ -10,9 +10,9 @@
 
 namespace symblock {
 
-class FrontEndMemoryBudget {
+class MemoryPartition {
  public:
-  explicit FrontEndMemoryBudget(uint64_t max_bytes) : max_bytes_(max_bytes) {}
+  explicit MemoryPartition(uint64_t max_bytes) : max_bytes_(max_bytes) {}
 
   // The first `requester` that is refused goes first, so that long requests do not starve. It calls
   // cancel_wait before it asks again, or closes.
@@ -56,6 +56,22 @@ class FrontEndMemoryBudget {
   uint64_t used_bytes_ = 0;
   tsl::robin_map<VolumeId, uint64_t, IntegerHash> volume_bytes_;  // The parts of used_bytes_.
   const void* first_waiter_ = nullptr;
+};
+
+// A request can wait minutes for a rate limit, and keeps its buffer meanwhile. So the volumes with
+// such limits have `max_bytes` of their own.
+class FrontEndMemoryBudget {
+ public:
+  explicit FrontEndMemoryBudget(uint64_t max_bytes)
+      : unlimited_(max_bytes), rate_limited_(max_bytes) {}
+
+  MemoryPartition& get_partition(bool has_rate_limit) {
+    return has_rate_limit ? rate_limited_ : unlimited_;
+  }
+
+ private:
+  MemoryPartition unlimited_;
+  MemoryPartition rate_limited_;
 };
 
 }  // namespace symblock

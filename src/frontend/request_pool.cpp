@@ -27,15 +27,36 @@ RequestPool::~RequestPool() {
     requests.clear_and_dispose(std::default_delete<FrontEndRequest>());
 }
 
+boost::container::static_vector<MemoryPartition*, 2> RequestPool::list_partitions(
+    const Account& account) {
+  const bool has_rate_limit = account.rate_limit != RateLimitState::kNone;
+  MemoryPartition* const thread_partition = &budget_.get_partition(has_rate_limit);
+  if (account.host_budget == nullptr) return {thread_partition};
+  return {&account.host_budget->get_partition(has_rate_limit), thread_partition};
+}
+
+bool RequestPool::is_exhausted(const Account& account) {
+  return std::ranges::any_of(list_partitions(account), &MemoryPartition::is_exhausted);
+}
+
 void RequestPool::add_usage(const Account& account, int64_t size) {
   if (size == 0) return;
-  budget_.add_usage(account.volume_id, size);
-  if (account.host_budget != nullptr) account.host_budget->add_usage(account.volume_id, size);
+  for (MemoryPartition* partition : list_partitions(account)) {
+    partition->add_usage(account.volume_id, size);
+  }
 }
 
 void RequestPool::cancel_wait(const Account& account) {
-  budget_.cancel_wait(&account);
-  if (account.host_budget != nullptr) account.host_budget->cancel_wait(&account);
+  for (MemoryPartition* partition : list_partitions(account)) partition->cancel_wait(&account);
+}
+
+void RequestPool::set_rate_limit_state(Account& account, RateLimitState state) {
+  if (state == account.rate_limit) return;
+  const auto size = static_cast<int64_t>(account.request_bytes + account.output_bytes);
+  cancel_wait(account);
+  add_usage(account, -size);
+  account.rate_limit = state;
+  add_usage(account, size);
 }
 
 bool RequestPool::admit_request(const Account& account, uint32_t capacity) {
@@ -43,15 +64,17 @@ bool RequestPool::admit_request(const Account& account, uint32_t capacity) {
   if (account.is_limited && account_bytes != 0 && account_bytes + capacity > max_account_bytes_)
     return false;
   if (account_bytes + capacity <= kReservedBytes) return true;
+  const auto partitions = list_partitions(account);
   // Such a request would only wait, with memory that other volumes can use.
-  if (account.is_throttled && account.is_limited && account_bytes != 0 &&
-      (budget_.is_half_full(capacity) ||
-       (account.host_budget != nullptr && account.host_budget->is_half_full(capacity)))) {
+  if (account.rate_limit == RateLimitState::kThrottled && account.is_limited &&
+      account_bytes != 0 && std::ranges::any_of(partitions, [&](const MemoryPartition* partition) {
+        return partition->is_half_full(capacity);
+      })) {
     return false;
   }
-  return (account.host_budget == nullptr ||
-          account.host_budget->admit_request(&account, account.volume_id, capacity)) &&
-         budget_.admit_request(&account, account.volume_id, capacity);
+  return std::ranges::all_of(partitions, [&](MemoryPartition* partition) {
+    return partition->admit_request(&account, account.volume_id, capacity);
+  });
 }
 
 FrontEndRequest* RequestPool::acquire_request(Account& account, uint32_t size) {

@@ -1,6 +1,7 @@
 // The memory of one thread's requests: its limits, and its reuse.
 #pragma once
 
+#include <boost/container/static_vector.hpp>
 #include <boost/intrusive/list.hpp>
 
 #include <array>
@@ -11,6 +12,7 @@
 
 #include "base/request_metrics.hpp"
 #include "client/block_request.hpp"
+#include "client/rate_limit_state.hpp"
 #include "frontend/memory_budget.hpp"
 #include "io/reactor.hpp"
 
@@ -37,8 +39,8 @@ class RequestPool {
     FrontEndMemoryBudget* host_budget = nullptr;  // Null if the host may use the whole limit.
     uint64_t request_bytes = 0;
     uint64_t output_bytes = 0;
-    bool is_limited = true;     // By max_account_bytes.
-    bool is_throttled = false;  // Requests of the volume wait for its rate limit.
+    bool is_limited = true;                             // By max_account_bytes.
+    RateLimitState rate_limit = RateLimitState::kNone;  // Changed only by set_rate_limit_state.
   };
 
   using RequestFactory = std::function<std::unique_ptr<FrontEndRequest>()>;
@@ -57,18 +59,18 @@ class RequestPool {
   FrontEndRequest* acquire_request(Account& account, uint32_t size);
   void release_request(Account& account, FrontEndRequest& request);
   void set_output_size(Account& account, uint64_t size);
+  void set_rate_limit_state(Account& account, RateLimitState state);
   void close_account(Account& account);
 
   // Whether some account is waiting for memory that `account` may hold.
-  [[nodiscard]] bool is_exhausted(const Account& account) const {
-    return budget_.is_exhausted() ||
-           (account.host_budget != nullptr && account.host_budget->is_exhausted());
-  }
+  [[nodiscard]] bool is_exhausted(const Account& account);
 
  private:
   using RequestList =
       boost::intrusive::list<FrontEndRequest, boost::intrusive::constant_time_size<false>>;
 
+  // Returns the partitions that `account` counts against: its host's, if any, and the thread's.
+  boost::container::static_vector<MemoryPartition*, 2> list_partitions(const Account& account);
   void add_usage(const Account& account, int64_t size);
   void cancel_wait(const Account& account);
   bool admit_request(const Account& account, uint32_t capacity);

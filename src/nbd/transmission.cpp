@@ -83,7 +83,7 @@ Transmission::Step Transmission::admit_request() {
   }
   const uint32_t size = check_result_ ? get_buffer_size(header_, export_) : 0;
   account_.is_limited = !prober_->is_awaiting_disconnect_request();
-  account_.is_throttled = volume_.has_throttled_requests();
+  pool_.set_rate_limit_state(account_, volume_.get_rate_limit_state());
   request_ = acquire_request(size);
   if (request_ == nullptr) {
     record_probe("nbd.memory_limit_reached");

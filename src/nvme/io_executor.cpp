@@ -84,7 +84,8 @@ bool IoExecutor::try_start_command(WaitingCommand& waiting, ByteSpan data) {
     waiting.needs_read_admission = false;
   }
   HostMemory::VolumeAccount& volume = memory_.get_account(waiting.volume.id);
-  volume.account.is_throttled = client_.has_throttled_requests(waiting.volume.id);
+  memory_.pool.set_rate_limit_state(volume.account,
+                                    client_.get_rate_limit_state(waiting.volume.id));
   IoRequest* request = nullptr;
   const auto acquire_request = [&] {
     request = static_cast<IoRequest*>(memory_.pool.acquire_request(volume.account, size));

@@ -76,7 +76,7 @@ bool QueueExecutor::start_request(DeviceQueue& queue) {
                  get_value_bytes(serial).first(size), *command.status);
     return true;
   }
-  account_.is_throttled = volume_.has_throttled_requests();
+  pool_.set_rate_limit_state(account_, volume_.get_rate_limit_state());
   // The size also accounts for the copy of the segments.
   auto* request = static_cast<GuestRequest*>(pool_.acquire_request(
       account_, std::max<uint32_t>(command.get_data_size(),

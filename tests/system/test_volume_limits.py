@@ -118,12 +118,13 @@ def test_throttled_volume_is_reported_and_delays_nothing_else(start_cluster, lib
     assert disk.read(BLOCK_SIZE) == data
 
 
-@pytest.mark.xfail(reason="a throttled request keeps its buffer", strict=True,
-                   raises=pytest.fail.Exception)
-def test_large_throttled_reads_delay_no_other_volume(cluster):
+@pytest.mark.parametrize("other_limit", ["none", pytest.param("1G", marks=pytest.mark.xfail(
+    reason="a throttled request keeps its buffer", strict=True, raises=pytest.fail.Exception))])
+def test_large_throttled_reads_delay_no_other_volume(cluster, other_limit):
     names = [f"disk-{index}" for index in range(MAX_THREAD_MEMORY_SIZE // (32 * MIB))]
     cluster.run_command("volume", "create", "other", *names, "--size", 32 * MIB)
     cluster.run_command("volume", "set", *names, "--max-bandwidth", "64K")
+    cluster.run_command("volume", "set", "other", "--max-bandwidth", other_limit)
     # The limit is per thread.
     with run_agent(cluster.create_host("host", "other", *names), "--threads", "1") as get_uri:
         disks = [Disk(get_uri(name)) for name in names]
@@ -136,4 +137,4 @@ def test_large_throttled_reads_delay_no_other_volume(cluster):
         # The first of these reads may overtake the throttled ones.
         for _ in range(1000):
             if not other_disk.poll_request(other_disk.submit_read(MIB, 0)[0], 5):
-                pytest.fail("a read of the volume without a limit waits")
+                pytest.fail("a read of the volume that is not throttled waits")

@@ -28,6 +28,17 @@ With 8 of 24, an agent needed over 5 s to find another relay, and another agent 
 **Fix.** Both step through a list of more than 8 endpoints with a stride of about 3/8 of its length that is coprime to it, so a round still
 tries each once. It costs nothing, and smaller clusters keep their order.
 
-**Not changed.** Attempts are still sequential, and include the client file's endpoints that the map lists as down: the client's map may be
-stale, and a new client has none. So a command can still time out if nearly all of a dozen or more listed controllers are silent.
-`test_commands_succeed_although_nearly_all_controller_endpoints_are_silent` is expected to fail.
+## Nearly all controllers silent, and a long round trip
+
+Both had one cause: `AdminClient` closed an attempt after at most 1 s to try the next controller. A handshake takes three round trips, so no host beyond 0.3 s connected.
+And 60 silent endpoints took longer than a command's 10 s.
+
+| Option | Result |
+|---|---|
+| A timeout that grows with each round | By argument: eight controllers use most of the 10 s for the first round, and silent ones cost even more. |
+| Connect to all at once | By argument: each overloaded host would multiply its handshakes and map fetches. |
+| **The next attempt starts as before, and the earlier handshakes continue** | The first that completes is kept, and its duration is added to that connection's timeouts. |
+
+Since no attempt is lost, the first round through more than 8 endpoints also starts one every 100 ms after its third failure. Smaller clusters connect no more often than before.
+
+Tests: `AdminTest.OpensASessionWithARoundTripOfOneSecond`, and `FindsTheOnlyControllerAmongSixtySilentOnes`, which replaces an expected failure on real processes that depended on chance.

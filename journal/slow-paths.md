@@ -15,7 +15,7 @@ The accepting side keeps its 5 s, because its peer is not authenticated.
 | 2 s | 21 s; 27 s |
 
 Most of that time is the router's back-off, which must first grow beyond four round trips. From reading, the admin client has the same kind of limit:
-it gives a connection at most 1 s, so that a silent controller costs little. That remains, and `docs/known-issues.md` lists it.
+it gives a connection at most 1 s, so that a silent controller costs little. That was [fixed later](silent-endpoints.md#nearly-all-controllers-silent-and-a-long-round-trip).
 
 ## A forwarder's full link
 

@@ -18,6 +18,8 @@ constexpr uint32_t kMaxResendExponent = 2;
 constexpr Duration kConnectionCheckInterval = std::chrono::milliseconds(100);
 constexpr Duration kSearchInterval = std::chrono::seconds(30);
 constexpr size_t kMaxSearchCount = 8;
+constexpr size_t kMaxShortListSize = 8;
+constexpr size_t kMinFastScanFailureCount = 3;
 
 // Keeps a delayed request from changing other volumes that have taken over its names.
 void add_volume_ids(const ClusterMap& map, AdminRequest& request) {
@@ -101,6 +103,7 @@ void AdminClient::connect_next_controller() {
   endpoint_ = endpoints[index % endpoints.size()];
   channel_id_ = messenger_.connect(endpoint_).get_id();
   connect_time_ = reactor_.get_time();
+  extra_timeout_ = {};
   // An empty request is answered at once, which shows that the handshake and the map are done.
   is_channel_ready_ = false;
   send_encoded(*messenger_.find_channel(channel_id_), MessageType::kAdminRequest,
@@ -120,6 +123,37 @@ void AdminClient::send_requests() {
     request.channel_id = channel_id_;
     request.send_time = reactor_.get_time();
     send_encoded(*channel, MessageType::kAdminRequest, request.envelope);
+  }
+}
+
+// A long list of mostly silent endpoints must be tried once within kAdminTimeout.
+Duration AdminClient::get_handshake_timeout() const {
+  if (failure_count_ >= kMinFastScanFailureCount) {
+    const size_t endpoint_count = list_endpoints().size();
+    if (endpoint_count > kMaxShortListSize && failure_count_ < endpoint_count) {
+      return options_.connect_timeout / 3;
+    }
+  }
+  return std::min(options_.attempt_timeout,
+                  options_.connect_timeout * (1 << std::min(failure_count_, kMaxTimeoutExponent)));
+}
+
+void AdminClient::resume_slow_attempt(Channel& channel) {
+  if (Channel* newest_channel = messenger_.find_channel(channel_id_)) {
+    messenger_.close(*newest_channel);
+  }
+  channel_id_ = channel.get_id();
+  const SlowAttempt& attempt = slow_attempts_.at(channel_id_);
+  endpoint_ = attempt.endpoint;
+  connect_time_ = reactor_.get_time();
+  extra_timeout_ = connect_time_ - attempt.connect_time;
+  slow_attempts_.erase(channel_id_);
+  close_slow_attempts();
+}
+
+void AdminClient::close_slow_attempts() {
+  for (const auto& [id, attempt] : std::exchange(slow_attempts_, {})) {
+    messenger_.close(*messenger_.find_channel(id));
   }
 }
 
@@ -146,34 +180,42 @@ void AdminClient::check_timeouts() {
     timeout_timer_.reset();
     return;
   }
+  for (const auto& [id, attempt] : slow_attempts_) {
+    Channel& slow_channel = *messenger_.find_channel(id);
+    if (slow_channel.is_established()) return resume_slow_attempt(slow_channel);
+  }
   Channel* channel = messenger_.find_channel(channel_id_);
   if (channel == nullptr) {
     connect_next_controller();
     return;
   }
-  const Duration connect_timeout =
-      channel->is_established()
-          ? options_.attempt_timeout * (1 << std::min(slow_map_count_, kMaxTimeoutExponent))
-          : std::min(
-                options_.attempt_timeout,
-                options_.connect_timeout * (1 << std::min(failure_count_, kMaxTimeoutExponent)));
+  if (!channel->is_established()) {
+    if (now - connect_time_ < get_handshake_timeout()) return;
+    slow_attempts_.emplace(std::exchange(channel_id_, 0), SlowAttempt{endpoint_, connect_time_});
+    record_failure(endpoint_, "no reply", ETIMEDOUT);
+    return handle_failed_attempt();
+  }
+  const Duration map_timeout =
+      options_.attempt_timeout * (1 << std::min(slow_map_count_, kMaxTimeoutExponent));
   const auto is_overdue = [&](const PendingRequest& request) {
     return request.channel_id == channel_id_ &&
-           now - request.send_time >=
+           now - request.send_time - extra_timeout_ >=
                options_.attempt_timeout *
                    (1 << std::min(request.send_count - 1, kMaxResendExponent));
   };
   if (is_channel_ready_ ? std::ranges::any_of(requests_, is_overdue)
-                        : now - connect_time_ >= connect_timeout) {
-    if (!is_channel_ready_ && channel->is_established()) ++slow_map_count_;
+                        : now - connect_time_ - extra_timeout_ >= map_timeout) {
+    if (!is_channel_ready_) ++slow_map_count_;
     messenger_.close(*channel);
   }
 }
 
-bool AdminClient::handle_message(Channel& /*channel*/, const Message& message) {
+bool AdminClient::handle_message(Channel& channel, const Message& message) {
   if (message.type != MessageType::kAdminReply) return false;
   Result<AdminReply> reply = decode_value<AdminReply>(message.body, "admin reply");
   if (!reply || messenger_.get_map() == nullptr) return false;
+  if (channel.get_id() != channel_id_) resume_slow_attempt(channel);
+  close_slow_attempts();
   is_channel_ready_ = true;
   failure_count_ = 0;
   slow_map_count_ = 0;
@@ -226,19 +268,32 @@ void AdminClient::complete_request(std::list<PendingRequest>::iterator request,
 }
 
 void AdminClient::handle_close(Channel& channel, int error) {
+  if (channel.get_id() != channel_id_) {
+    if (const auto attempt = slow_attempts_.extract(channel.get_id())) {
+      record_failure(attempt.mapped().endpoint, channel.get_close_reason(), error);
+    }
+    return;
+  }
   channel_id_ = 0;
   if (is_channel_ready_ && connection_timer_ != nullptr) {
     next_ping_time_ = {};
     schedule_connection_check();
   }
+  record_failure(endpoint_, channel.get_close_reason(), error);
+  handle_failed_attempt();
+}
+
+void AdminClient::record_failure(const Endpoint& endpoint, std::string_view reason, int error) {
   const bool is_denial = error == EACCES || error == EKEYREVOKED;
   const bool is_specific = is_denial || error == EPROTO || is_resource_shortage(error);
   if (!is_channel_ready_ && (is_specific || !is_failure_specific_)) {
     is_failure_specific_ = is_specific;
-    last_failure_ =
-        fmt::format(" ({}: {})", format_endpoint_text(endpoint_), channel.get_close_reason());
+    last_failure_ = fmt::format(" ({}: {})", format_endpoint_text(endpoint), reason);
   }
   if (is_denial) denial_ = last_failure_;
+}
+
+void AdminClient::handle_failed_attempt() {
   if (requests_.empty()) return;
   // After a whole round of failures, the timer starts the next attempt.
   if (++failure_count_ % std::max<size_t>(list_endpoints().size(), 1) != 0) {

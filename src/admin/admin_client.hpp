@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <list>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -23,7 +24,8 @@ struct AdminClientOptions {
   // Without a reply for this long, requests are sent again to the next controller. It doubles
   // at each attempt that reaches one, so that a slow link or database still makes progress.
   Duration attempt_timeout = std::chrono::seconds(1);
-  // For the first connection attempt. It doubles at each failure, up to attempt_timeout.
+  // After this time the next controller is tried, while the handshake continues. It doubles at each
+  // failure, up to attempt_timeout.
   Duration connect_timeout = std::chrono::milliseconds(200);
   // The delay before the next attempt once every controller has been tried.
   Duration retry_interval = std::chrono::milliseconds(50);
@@ -68,12 +70,23 @@ class AdminClient final : private MessageHandler {
     Callback callback;
   };
 
+  struct SlowAttempt {
+    Endpoint endpoint;
+    Timestamp connect_time{};
+  };
+
   bool handle_message(Channel& channel, const Message& message) override;
   void handle_close(Channel& channel, int error) override;
   void handle_map(const ClusterMap* previous) override;
 
   void enqueue_request(AdminRequest request, Duration timeout, Callback callback);
   void connect_next_controller();
+  [[nodiscard]] Duration get_handshake_timeout() const;
+  void record_failure(const Endpoint& endpoint, std::string_view reason, int error);
+  void handle_failed_attempt();
+  // Continues with the slow attempt on `channel` instead of the newest one.
+  void resume_slow_attempt(Channel& channel);
+  void close_slow_attempts();
   void send_requests();
   void check_timeouts();
   void complete_request(std::list<PendingRequest>::iterator request, Result<AdminReply> result);
@@ -96,7 +109,10 @@ class AdminClient final : private MessageHandler {
   ChannelId channel_id_ = 0;
   bool is_channel_ready_ = false;
   Timestamp connect_time_{};
-  Endpoint endpoint_;          // Of the newest attempt.
+  Endpoint endpoint_;  // Of the newest attempt.
+  // The earlier attempts whose handshakes are unfinished. The Messenger's timeout ends them.
+  std::map<ChannelId, SlowAttempt> slow_attempts_;
+  Duration extra_timeout_{};   // On a resumed attempt's channel, the duration of its handshake.
   size_t failure_count_ = 0;   // Consecutive attempts without a reply.
   size_t slow_map_count_ = 0;  // Those of them that timed out while the map was arriving.
   std::string last_failure_;

@@ -7,8 +7,6 @@ import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from harness import find_binary
 from harness.etcd import wait_for_etcd_member
 
@@ -79,10 +77,3 @@ def list_errors_beside_silent_endpoints(cluster, silent_count):
 
 def test_commands_succeed_although_adjacent_controller_endpoints_are_silent(start_cluster):
     assert list_errors_beside_silent_endpoints(start_cluster(controllers=8), 20) == []
-
-
-@pytest.mark.xfail(strict=False, raises=pytest.fail.Exception,
-                   reason="a command tries the controllers one at a time")
-def test_commands_succeed_although_nearly_all_controller_endpoints_are_silent(start_cluster):
-    if errors := list_errors_beside_silent_endpoints(start_cluster(controllers=2), 60):
-        pytest.fail(errors[0])

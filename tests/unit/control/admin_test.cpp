@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "base/retry_stride.hpp"
 #include "unit/control/control_cluster.hpp"
 
 namespace symblock {
@@ -32,6 +33,22 @@ TEST_F(AdminTest, ReportsWhyNoControllerAnswers) {
   const auto reply = run_request({.operation = kFetchMap}, 1s);
   ASSERT_EQ(get_error_code(reply), ETIMEDOUT);
   EXPECT_THAT(reply.error().message, HasSubstr(":1000"));
+}
+
+TEST_F(AdminTest, OpensASessionWithARoundTripOfOneSecond) {
+  start_cluster();
+  network.set_link_speed("client", 500ms, 0);
+  EXPECT_TRUE(run_request({.operation = kOpenSessions, .name = "host", .count = 1}, kAdminTimeout));
+}
+
+TEST_F(AdminTest, FindsTheOnlyControllerAmongSixtySilentOnes) {
+  start_cluster();
+  std::vector<Endpoint> endpoints{{"c1", 1000}};
+  network.set_powered("silent", false);
+  for (uint16_t port = 1; port <= 60; ++port) endpoints.push_back({"silent", port});
+  // A round that starts there tries "c1" last.
+  replace_client(endpoints, get_retry_stride(endpoints.size()));
+  EXPECT_TRUE(run_request({.operation = kFetchMap}, kAdminTimeout));
 }
 
 TEST_F(AdminTest, RefusesBadRequests) {

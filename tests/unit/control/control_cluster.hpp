@@ -177,6 +177,13 @@ class ControlCluster {
     });
   }
 
+  void replace_client(std::vector<Endpoint> endpoints, uint64_t first_choice) {
+    client = std::make_unique<AdminClient>(
+        client_reactor_, client_store,
+        Identity{.cluster_id = kTestClusterId, .name = "client", .credential = options.credential},
+        AdminClientOptions{.endpoints = std::move(endpoints), .first_choice = first_choice});
+  }
+
   Result<AdminReply> run_request(const AdminRequest& request, Duration timeout = 60s) {
     std::optional<Result<AdminReply>> result;
     submit(request, timeout, result);

@@ -68,6 +68,7 @@ lint: configure-tests packages-lint
 	@clang-format-19 --dry-run --Werror $(call find_sources,c h cpp hpp,$(SOURCE_DIRECTORIES))
 	$(PYTHON) -m flake8 $(SOURCE_DIRECTORIES)
 	MYPYPATH=tools $(PYTHON) -m mypy --explicit-package-bases $(call find_sources,py,tools)
+	NODE_PATH=/usr/share/nodejs /usr/bin/eslint --format unix src/http/web
 	$(PYTHON) tools/check_definitions.py src tools tests/simulation
 	$(PYTHON) tools/check_layers.py src
 	$(PYTHON) tools/check_links.py .

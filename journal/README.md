@@ -278,6 +278,7 @@ of its time. [The manual](../docs/README.md) describes the current one.
 - [Access control](access-control.md)
 - [Named administrators and the audit log](administrators.md)
 - [The management API](management-api.md)
+- [The web console](console.md)
 - [Bundles with another key_file](bundled-key-file.md)
 - [One waiting write stopped every fence and every starting agent](fence-scope.md)
 - [`cluster rekey` missed nodes behind a firewall](rekey-behind-a-firewall.md)

@@ -8,6 +8,7 @@
 #include "cli/command.hpp"
 #include "management/cluster_status.hpp"
 #include "management/command_error.hpp"
+#include "management/load_description.hpp"
 #include "management/slice_description.hpp"
 
 namespace symblock {
@@ -60,37 +61,6 @@ Json list_controllers(const Reading& first, const Reading& last) {
   return rows;
 }
 
-// "load" is the larger of a client's shares of all operations and of all bytes.
-std::vector<ClientLoad> sort_clients(std::vector<ClientLoad> clients, std::string_view order) {
-  ClientLoad total{.operations = 1, .bytes = 1};
-  for (const ClientLoad& client : clients) total.add_scaled(client, 1);
-  std::ranges::stable_sort(clients, std::greater(), [&](const ClientLoad& client) {
-    if (order == "ops") return client.operations;
-    if (order == "bytes") return client.bytes;
-    if (order == "throttled") return client.throttled_operations;
-    if (order == "latency") return client.get_mean_latency();
-    return std::max(client.operations / total.operations, client.bytes / total.bytes);
-  });
-  return clients;
-}
-
-// `find_name` returns null for an entry that no longer exists.
-Json list_clients(const std::vector<ClientLoad>& clients, const auto& find_name) {
-  Json rows = Json::array();
-  for (const ClientLoad& client : clients) {
-    if (const std::string* name = find_name(client.id)) {
-      rows.push_back(
-          {{"name", *name},
-           {"ops_per_second", std::lround(client.operations)},
-           {"per_second_bytes", std::llround(client.bytes)},
-           {"throttled_percent", std::lround(100 * client.get_throttled_fraction())},
-           {"latency_microseconds",
-            client.replies > 0 ? Json(std::lround(client.get_mean_latency() * 1e6)) : Json()}});
-    }
-  }
-  return rows;
-}
-
 Json list_slices(const ClusterMap& map, const std::vector<SliceLoad>& slices) {
   Json rows = Json::array();
   for (const SliceLoad& slice : slices) {
@@ -104,21 +74,13 @@ Json describe_load(const Reading& first, const Reading& last, std::string_view o
   const ClusterMap& map = *last.status.map;
   const NodeMetrics* node = last.status.find_balancer();
   const BalancerStatus balancer = node == nullptr ? BalancerStatus() : *node->balancer;
-  const auto find_volume_name = [&](VolumeId id) {
-    const Volume* volume = map.find_live_volume(id);
-    return volume == nullptr ? nullptr : &volume->name;
-  };
-  const auto find_host_name = [&](SessionId id) {
-    const Session* session = map.find_session(id);
-    return session == nullptr ? nullptr : &session->owner_name;
-  };
   const Json controllers = list_controllers(first, last);
   int64_t total_rate = 0;
   for (const Json& row : controllers) total_rate += row["ops_per_second"].get<int64_t>();
   return {{"ops_per_second", total_rate},
           {"controllers", controllers},
-          {"volumes", list_clients(sort_clients(balancer.volumes, order), find_volume_name)},
-          {"hosts", list_clients(sort_clients(balancer.hosts, order), find_host_name)},
+          {"volumes", describe_volume_loads(map, balancer, order)},
+          {"hosts", describe_host_loads(map, balancer, order)},
           {"slices", list_slices(map, balancer.slices)}};
 }
 

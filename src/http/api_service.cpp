@@ -7,6 +7,7 @@
 
 #include "base/identifier.hpp"
 #include "http/api_route.hpp"
+#include "http/console_files.hpp"
 #include "management/command_error.hpp"
 
 namespace symblock {
@@ -46,8 +47,9 @@ HttpResponse make_exception_response(const std::exception& exception) {
 
 HttpResponse call_route(const HttpRequest& request, ClusterConnection& connection,
                         const std::vector<std::string>& warnings) {
+  if (std::optional<HttpResponse> file = find_console_file(request)) return std::move(*file);
   const std::string_view target = request.target;
-  const std::string_view path = target.substr(0, target.find('?'));
+  const std::string_view path = request.get_path();
   const std::string_view query = target.substr(std::min(path.size() + 1, target.size()));
   std::vector<std::string_view> methods;
   for (const ApiRoute& route : get_api_routes()) {
@@ -140,11 +142,12 @@ ApiService::ApiService(uint64_t cluster_id, std::vector<Endpoint> controller_end
 }
 
 void ApiService::handle_request(HttpRequest request, HttpResponder respond) {
+  if (std::optional<HttpResponse> file = find_login_file(request)) return respond(std::move(*file));
   constexpr std::string_view kScheme = "Bearer ";
-  std::optional<Credential> credential;
-  if (absl::StartsWithIgnoreCase(request.authorization, std::string(kScheme))) {
-    credential = parse_token(std::string_view(request.authorization).substr(kScheme.size()));
-  }
+  const std::optional<Credential> credential =
+      parse_token(absl::StartsWithIgnoreCase(request.authorization, std::string(kScheme))
+                      ? request.authorization.substr(kScheme.size())
+                      : get_console_cookie_token(request));
   if (!credential) {
     return respond(make_unauthenticated_response(
         "expected the header 'Authorization: Bearer TOKEN'; 'symblock admin token' prints yours"));

@@ -4,6 +4,7 @@
 #include "management/administrator_operations.hpp"
 #include "management/cluster_upgrade.hpp"
 #include "management/command_error.hpp"
+#include "management/load_description.hpp"
 #include "management/status_description.hpp"
 
 namespace symblock {
@@ -58,6 +59,13 @@ void add_cluster_routes(ApiRoutes& routes) {
       {"POST", "/v1/cluster/upgrade", "upgradeCluster",
        "Finish a rolling upgrade, after which no node can be downgraded", kAdministrator, kObject,
        {}, [](ApiCall& call) { return upgrade_cluster(call.connection); }},
+      {"GET", "/v1/load", "getLoad", "The nodes' counters, and the busiest volumes and hosts",
+       kViewer, kObject, {},
+       [](ApiCall& call) {
+         return describe_load_counters(require_success(fetch_status(call.connection)));
+       }},
+      {"GET", "/v1/identity", "getIdentity", "The token's administrator and cluster", kViewer,
+       kObject, {}, [](ApiCall& call) { return describe_identity(call.connection); }},
       {"GET", "/v1/audit", "listAuditEntries", "The audit log, newest first", kViewer, kPage,
        add_page_parameters({
            {"administrator", kString, "Only this one's requests"},

@@ -12,12 +12,17 @@ struct HttpRequest {
   std::string method;
   std::string target;  // The path and the query, still percent-encoded.
   std::string authorization;
+  std::string cookie;
   std::string body;
+
+  [[nodiscard]] std::string_view get_path() const {
+    return std::string_view(target).substr(0, target.find('?'));
+  }
 };
 
 struct HttpResponse {
   unsigned status = 200;
-  std::string body;  // JSON.
+  std::string body;  // JSON, unless `headers` has a Content-Type.
   std::map<std::string, std::string> headers{};
 };
 

@@ -145,7 +145,8 @@ class HttpsConnection : public std::enable_shared_from_this<HttpsConnection> {
     keeps_alive_ = request.keep_alive() && request.method() != http::verb::head;
     handler_.handle_request(
         {std::string(request.method_string()), std::string(request.target()),
-         std::string(request[http::field::authorization]), std::move(request.body())},
+         std::string(request[http::field::authorization]),
+         std::string(request[http::field::cookie]), std::move(request.body())},
         // The reference moves to the server's thread, which must be the one that destroys it.
         [self = shared_from_this(),
          executor = stream_.get_executor()](HttpResponse response) mutable {
@@ -299,7 +300,7 @@ Result<std::unique_ptr<Registration>> start_https_server(const Endpoint& endpoin
   const std::string address = format_endpoint_text(endpoint);
   try {
     auto server = std::make_unique<HttpsServer>(endpoint, identity, handler);
-    spdlog::info("serving the API at https://{}/v1", address);
+    spdlog::info("serving the console at https://{0}/ and the API at https://{0}/v1", address);
     return server;
   } catch (const boost::system::system_error& exception) {
     if (exception.code().category() == asio::error::get_ssl_category()) {

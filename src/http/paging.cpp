@@ -11,11 +11,14 @@ std::vector<ApiParameter> add_page_parameters(std::vector<ApiParameter> filters)
 
 std::vector<ApiParameter> add_name_page_parameters(std::vector<ApiParameter> filters) {
   filters.push_back({"prefix", ParameterType::kString, "Only names that start with this"});
+  filters.push_back(
+      {"search", ParameterType::kString, "Only names that contain this, in either case"});
   return add_page_parameters(std::move(filters));
 }
 
 NameSelection get_page_selection(const ApiCall& call) {
   return {.prefix = call.get_string("prefix"),
+          .search_text = call.get_string("search"),
           .previous_name = call.get_string("cursor"),
           .max_count = call.find_argument<size_t>("limit").value_or(kMaxPageSize) + 1};
 }

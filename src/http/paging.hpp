@@ -11,7 +11,7 @@ inline constexpr uint64_t kMaxPageSize = 1000;
 
 // Returns `filters`, and the parameters limit and cursor.
 std::vector<ApiParameter> add_page_parameters(std::vector<ApiParameter> filters);
-// Also adds the filter prefix.
+// Also adds the filters prefix and search.
 std::vector<ApiParameter> add_name_page_parameters(std::vector<ApiParameter> filters);
 
 // Selects one more than the page's size, which tells whether another page follows.

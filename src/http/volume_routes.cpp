@@ -108,6 +108,10 @@ Json handle_volume_deletion(ApiCall& call) {
 // Deleted volumes may share a name, so the cursor also has the ID.
 Json handle_deleted_volume_list(ApiCall& call) {
   Json::array_t rows = describe_deleted_volumes(call.connection);
+  const NameSelection selection = get_page_selection(call);
+  std::erase_if(rows, [&](const Json& row) {
+    return !selection.matches_search(row["name"].get_ref<const std::string&>());
+  });
   for (Json& row : rows) {
     row["key"] =
         fmt::format("{},{:020}", row["name"].get<std::string>(), row["id"].get<VolumeId>());

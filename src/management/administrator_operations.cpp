@@ -1,6 +1,7 @@
 #include "management/administrator_operations.hpp"
 
 #include "base/wall_clock.hpp"
+#include "config/toml_file.hpp"
 #include "management/command_error.hpp"
 #include "map/administrators.hpp"
 #include "map/map_check.hpp"
@@ -100,6 +101,18 @@ Json::array_t describe_administrators(ClusterConnection& connection) {
                     {"issued_host_key_count", list_issued_hosts(*map, id).size()}});
   }
   return sort_by_name(std::move(rows));
+}
+
+Json describe_identity(ClusterConnection& connection) {
+  const ClientConfig& config = connection.get_config();
+  const AdministratorId id = make_client_identity(config).get_administrator_id();
+  const MapPointer map = connection.fetch_map();
+  const Administrator* administrator = find_administrator(*map, id);
+  if (administrator == nullptr) throw CommandError(EACCES, "no administrator has the ID {}", id);
+  return {{"name", administrator->name},
+          {"role", get_admin_role_name(administrator->role)},
+          {"cluster_id", format_identifier(config.cluster_id)},
+          {"version", SYMBLOCK_VERSION}};
 }
 
 Json::array_t describe_audit_entries(ClusterConnection& connection, const AuditQuery& query) {

@@ -22,6 +22,8 @@ struct IssuedKeys {
 IssuedKeys apply_administrator_deletion(ClusterConnection& connection, const std::string& name);
 // Ordered by name.
 Json::array_t describe_administrators(ClusterConnection& connection);
+// The administrator whose key `connection` uses, and its cluster.
+Json describe_identity(ClusterConnection& connection);
 
 struct AuditQuery {
   size_t max_count = 100;

@@ -210,10 +210,12 @@ void add_reported_risks(const Node& node, const NodeMetrics& metrics, RiskList& 
 
 void add_node_risks(const ClusterStatus& status, RiskList& risks) {
   for (const std::string& name : status.list_nodes_in_state("unresponsive")) {
-    risks.add_node_risk(Health::kDegraded, name, "Nodes that are unresponsive");
+    risks.add_node_risk(Health::kDegraded, name, "Nodes that are unresponsive",
+                        "Check their machines and links.");
   }
   for (const std::string& name : status.list_nodes_in_state("down")) {
-    risks.add_node_risk(Health::kOk, name, "Nodes that are down");
+    risks.add_node_risk(Health::kOk, name, "Nodes that are down",
+                        "See their logs, and start them.");
   }
   for (const NodeId id : status.stalled_disk_nodes) {
     const Node& node = *status.map->find_node(id);

@@ -1,5 +1,7 @@
 #include "management/rollback_operations.hpp"
 
+#include <fmt/format.h>
+
 #include "admin/snapshot_client.hpp"
 #include "base/units.hpp"
 #include "base/wall_clock.hpp"

@@ -20,6 +20,8 @@ SCHEDULE = {"name": "hourly", "interval_seconds": 3600, "keep_count": 2}
 ROUTE_CALLS = [
     ("viewer", "GET /v1/openapi.json", None),
     ("viewer", "GET /v1/status", None),
+    ("viewer", "GET /v1/load", None),
+    ("viewer", "GET /v1/identity", None),
     ("operator", "POST /v1/volumes", {"name": "disk", "size_bytes": MIB}),
     ("viewer", "GET /v1/volumes", None),
     ("viewer", "GET /v1/volumes/disk", None),
@@ -116,7 +118,7 @@ def test_every_route_needs_a_token_and_its_role(cluster, client):
         clients[role].call_route(method, target, body)
     assert not uncalled_routes
     assert client.list_items("/v1/audit", administrator="viewer", outcome="done") == []
-    assert get_error(strangers[0], "GET", "/") == (401, "unauthenticated")
+    assert get_error(strangers[0], "GET", "/v1") == (401, "unauthenticated")
 
     cluster.run_command("admin", "delete", "viewer")
     for _ in range(40):  # Each worker may have a connection with that token.
@@ -202,6 +204,7 @@ def test_lists_have_filters_and_pages(cluster, client):
         assert list_names(client, "/v1/volumes", limit=limit) == sorted(names)
     assert [len(page) for page in client.iterate_pages("/v1/volumes", limit=11)] == [11, 11]
     assert list_names(client, "/v1/volumes", prefix="db-1", limit=1) == ["db-1", "db-10"]
+    assert list_names(client, "/v1/volumes", search="B-10", limit=1) == ["db-10", "web-10"]
     assert list_names(client, "/v1/volumes", host="web") == ["db-7", "web-1"]
     assert len(set(list_names(client, "/v1/snapshots", limit=5))) == len(names)
     assert list_names(client, "/v1/snapshots", volume="db-1") == ["db-1@first"]
@@ -216,6 +219,7 @@ def test_lists_have_filters_and_pages(cluster, client):
         client.call_route("POST", "/v1/volumes", {"name": "scratch", "size_bytes": MIB})
         client.call_route("DELETE", "/v1/volumes/scratch?detach=true&accept_data_loss=true")
     assert list_names(client, "/v1/deleted-volumes", limit=1) == ["scratch", "scratch"]
+    assert list_names(client, "/v1/deleted-volumes", search="0") == []
 
 
 def test_changes_take_effect_once_through_crashes(cluster, client):
@@ -255,7 +259,8 @@ def test_invalid_arguments_are_refused(cluster, client):
     for target in ["volumes?limit=0", "volumes?limit=1001", "volumes?limit=a", "volumes?limit",
                    "volumes?limit=1&limit=2", "volumes?unknown=1", "audit?cursor=a"]:
         assert get_error(client, "GET", f"/v1/{target}") == (400, "invalid_argument")
-    for target in ["/", "/v1/volumes/", "/v1/volumes/%ff%00%", "/v1/hosts/a", "/v1/snapshots/a@b"]:
+    for target in ["/v1", "/v1/volumes/", "/v1/volumes/%ff%00%", "/v1/hosts/a",
+                   "/v1/snapshots/a@b"]:
         assert get_error(client, "GET", target) == (404, "not_found")
     assert get_error(client, "PUT", "/v1/volumes") == (405, "invalid_argument")
     assert cluster.get_volume_names() == []

@@ -68,7 +68,8 @@ def test_status_counts_work_and_names_failed_nodes(cluster):
         assert "disk" in result.stdout and "stale" in result.stderr
     cluster.wait_for_state("controller-1", "down")
     lines = cluster.run_command("status").stdout.splitlines()
-    assert "  Nodes that are down: controller-1." in lines and len(lines) <= 24
+    assert "  Nodes that are down: controller-1. See their logs, and start them." in lines
+    assert len(lines) <= 24
 
 
 def test_only_a_failed_controller_can_be_removed(cluster):

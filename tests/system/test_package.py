@@ -7,6 +7,7 @@ import subprocess
 
 import pytest
 
+from console_browser import open_console
 from harness import find_binary
 from volume_data import run_tool
 
@@ -32,6 +33,13 @@ def test_packaged_binary_runs_the_main_job(prefix, start_cluster):
     report = start_cluster().run_query("bench", "--workload", "vireo", "--hosts", 8, "--threads", 1,
                                        "--rate", 1000, "--warmup", 0, "--duration", 2)
     assert report["count"] > 0 and report["io_errors"] == report["wrong_answers"] == 0
+
+
+def test_packaged_binary_serves_the_console(prefix, start_cluster):
+    cluster = start_cluster()
+    with open_console(cluster) as browser:
+        browser.log_in(cluster.run_query("admin", "token")["token"])
+        browser.wait_for_text(".summary", "Fully redundant")
 
 
 def test_only_the_load_generator_links_libnbd(prefix):

@@ -145,8 +145,8 @@ void print_summary(LocalCluster& cluster, const ClusterStatus& status) {
     fmt::print("Volumes are served at {}/VOLUME\n", agent->nbd_uri);
   }
   for (const LocalNode* api : cluster.select_nodes(&LocalNode::is_api)) {
-    fmt::print("The API is at {}/v1, with the authority {}\n", api->api_uri,
-               get_api_authority_path(cluster.get_directory()).string());
+    fmt::print("The console is at {0}/ and the API at {0}/v1, with the authority {1}\n",
+               api->api_uri, get_api_authority_path(cluster.get_directory()).string());
   }
   fmt::print("Client commands need --config or SYMBLOCK_CONFIG set to {}\n",
              get_client_file_path(cluster.get_directory()).string());

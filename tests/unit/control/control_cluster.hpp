@@ -22,6 +22,7 @@ class TestNode {
            const ControlOptions& options, ByteVector& saved_map)
       : process(world, node.control_endpoint.host),
         reactor(process.add_reactor()),
+        store(MapSupport{node.max_cluster_version}),
         node_(node),
         database_(database.connect(reactor)),
         loop(reactor, store, *database_, node, {&metrics, 1}, options,
@@ -134,6 +135,7 @@ class ControlCluster {
     node.incarnation = ++last_incarnation_;
     node.storage_id = std::hash<std::string>()(name);
     if (failure_domains.contains(name)) node.failure_domain = failure_domains[name];
+    node.max_cluster_version = max_cluster_version;
     kill_node(host);
     nodes[host] = std::make_unique<TestNode>(world, database, node, options, saved_maps_[host]);
   }
@@ -197,8 +199,9 @@ class ControlCluster {
   // Not the default key, so that a connection that omits the credential fails.
   ControlOptions options{
       .cluster_id = kTestClusterId, .base_slice_count = 64, .credential = {.key = {std::byte{1}}}};
-  std::map<std::string, std::string> failure_domains;  // By node name, if not that name.
-  MapStore history;                                    // Of the database's commits.
+  std::map<std::string, std::string> failure_domains;    // By node name, if not that name.
+  uint32_t max_cluster_version = kMaxClusterVersion;     // Of the processes that start from now on.
+  MapStore history{MapSupport{kMaxClusterVersion + 1}};  // Of the database's commits.
   uint64_t committed_bytes = 0;
   std::vector<std::string> evicted_names;
 
@@ -210,7 +213,7 @@ class ControlCluster {
 
  public:
   std::map<std::string, std::unique_ptr<TestNode>> nodes;  // By host.
-  MapStore client_store;
+  MapStore client_store{MapSupport{.is_read_only = true}};
   std::unique_ptr<AdminClient> client = std::make_unique<AdminClient>(
       client_reactor_, client_store,
       Identity{.cluster_id = kTestClusterId, .name = "client", .credential = options.credential},

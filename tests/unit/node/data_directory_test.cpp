@@ -72,6 +72,21 @@ TEST(StoredMap, LoadsTheLastSnapshotOnlyForItsCluster) {
               HasSubstr("belongs to cluster 0000000000000007"));
 }
 
+// Ignoring the change would let this release replace the log.
+TEST(StoredMap, RefusesALogWithALaterClusterVersion) {
+  const TemporaryDirectory directory;
+  MapStore source;
+  ASSERT_TRUE(source.apply_update(encode_genesis_map(7, 2).value()));
+  MapEditor editor(source.get_map());
+  editor.set_cluster_version(kMaxClusterVersion + 1);
+  MapWriter(directory.get_path())
+      .submit_extension(source, {.deltas = editor.encode_delta(), .version = 2});
+  MapStore store;
+  const Result<void> loaded = load_stored_map(directory.get_path(), 7, store);
+  ASSERT_FALSE(loaded);
+  EXPECT_THAT(loaded.error().message, HasSubstr("the map has format version"));
+}
+
 TEST(StoredMap, LargeMapGetsANewSnapshotOnlyAfterManyChanges) {
   constexpr uint32_t kBaseSliceCount = 32768;
   const TemporaryDirectory directory;

@@ -12,6 +12,7 @@ import nbd
 from fault_campaign.load import LoadOptions
 from harness import find_binary, wait_until
 from host_agent import run_agent
+from library_host import Host
 from test_etcd_membership import restore_without_evidence, roll_back_second_member
 from test_etcd_outages import is_second_member_waiting
 from verified_load import LOAD_FAILURE_TIMEOUT, run_verified_loads
@@ -150,7 +151,8 @@ def test_loaded_cluster_is_upgraded_downgraded_and_upgraded_again(start_cluster)
     wait_until(lambda: not get_versions(cluster)["hosts_to_upgrade"], "the old sessions to close")
 
 
-def test_node_that_is_down_during_the_upgrade_needs_the_new_release(start_cluster, monkeypatch):
+def test_node_that_is_down_during_the_upgrade_needs_the_new_release(start_cluster, library,
+                                                                    monkeypatch):
     cluster = start_cluster(slices=32)
     cluster.create_volume("disk", "1M")
     result = run_binary(NEW_BINARY, cluster, "cluster", "upgrade")
@@ -181,15 +183,19 @@ def test_node_that_is_down_during_the_upgrade_needs_the_new_release(start_cluste
     assert REFUSAL in cluster.get_error("etcd", "reseed", "--dir", cluster.directory,
                                         "--ignore-unreachable")["message"]
 
-    # An old agent that starts now receives a snapshot of version 5.
+    # An old library or agent that starts now receives a snapshot of version 5.
     config_path = cluster.create_host("web", "disk")
+    host = Host(library, config_path)
+    assert host.read(0, len(data)) == data
+    host.close()
     with run_agent(config_path) as get_uri:
         assert open_export(get_uri("disk")).pread(len(data), 0) == data
         assert "web" in get_versions(cluster)["hosts_to_upgrade"]
     monkeypatch.setenv("SYMBLOCK_BINARY", str(NEW_BINARY))
     with run_agent(config_path) as get_uri:
         assert open_export(get_uri("disk")).pread(len(data), 0) == data
-        assert "web" not in get_versions(cluster)["hosts_to_upgrade"]
+        wait_until(lambda: "web" not in get_versions(cluster)["hosts_to_upgrade"],
+                   "the old sessions to close")
 
 
 def test_old_etcd_member_detects_its_rollback_after_the_upgrade(define_cluster, scratch_directory,

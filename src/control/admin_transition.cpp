@@ -165,6 +165,20 @@ Result<void> check_request_current(const ClusterMap& map, const AdminEnvelope& e
   }
 }
 
+Result<SessionId> execute_session_opening(MapEditor& editor, const AdminRequest& request) {
+  return open_sessions(editor, request.name, request.owner_node, request.count, request.host_name)
+      .map([&](SessionId id) {
+        for (uint32_t index = 0; index < request.count; ++index) {
+          Session session = *editor.get_map().find_session(id + index);
+          if (index == 0) session.library_id = request.library_id;
+          session.administrator_id = request.sender_id;
+          session.max_cluster_version = request.max_cluster_version;
+          editor.put_session(session);
+        }
+        return id;
+      });
+}
+
 Result<void> execute_attachment_update(MapEditor& editor, const AdminRequest& request) {
   if (request.ids.size() != 1) {
     return make_error(EINVAL, "attachments need 1 session, not {}", request.ids.size());
@@ -266,18 +280,7 @@ Result<void> execute_operation(MapEditor& editor, const AdminEnvelope& envelope,
   const auto set_first_id = [&](uint64_t id) { first_id = id; };
   switch (request.operation) {
     case AdminOperation::kOpenSessions:
-      return open_sessions(editor, request.name, request.owner_node, request.count,
-                           request.host_name)
-          .map([&](SessionId id) {
-            first_id = id;
-            for (uint32_t index = 0; index < request.count; ++index) {
-              Session session = *editor.get_map().find_session(id + index);
-              if (index == 0) session.library_id = request.library_id;
-              session.administrator_id = request.sender_id;
-              session.max_cluster_version = request.max_cluster_version;
-              editor.put_session(session);
-            }
-          });
+      return execute_session_opening(editor, request).map(set_first_id);
     case AdminOperation::kCloseSessions: {
       const std::set<SessionId> ids(request.ids.begin(), request.ids.end());
       const Host* host = editor.get_map().find_host(request.host_name);

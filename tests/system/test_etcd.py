@@ -415,6 +415,25 @@ def test_controllers_with_only_their_caches_do_not_fork_an_empty_etcd(start_clus
     assert_contents(cluster, "disk", data)
 
 
+@pytest.mark.xfail(reason="a node without storage takes an empty etcd for a new cluster's",
+                   strict=True, raises=pytest.fail.Exception)
+def test_reseed_succeeds_after_an_empty_node_has_started_first(cluster):
+    wait_for_saved_map(cluster, "pool-1")
+    cluster.kill_nodes(*cluster.get_node_names())
+    for name in ("etcd-1", "controller-1"):
+        cluster.erase_storage(name)
+    shutil.rmtree(cluster.directory / "controller-1", ignore_errors=True)
+    for name in ("etcd-1", "controller-1"):
+        cluster.start_node(name)
+    wait_until(cluster.try_get_status, "a new history")
+    wait_for_saved_map(cluster, "controller-1")
+    cluster.kill_nodes("controller-1")
+    result = cluster.run_command("etcd", "reseed", "--dir", cluster.directory,
+                                 "--ignore-unreachable", "--accept-data-loss", expected_status=None)
+    if result.returncode != 0:
+        pytest.fail(result.stderr)
+
+
 def test_a_controller_with_only_its_cache_does_not_join_another_history(start_cluster):
     cluster = start_cluster(destage_age=LONG_DESTAGE_AGE)
     data = create_filled_volume(cluster, "disk")

@@ -65,16 +65,14 @@ def test_status_says_that_a_rebuild_is_blocked_until_a_node_is_added(start_clust
     assert disk.read(len(payload), 100 * MIB) == payload
 
 
-@pytest.mark.xfail(reason="the sizes in the map can be a second old", strict=False,
+@pytest.mark.xfail(reason="the sizes in the map can be two failure timeouts old", strict=True,
                    raises=AssertionError)
 def test_status_promises_no_redundancy_just_after_the_pool_has_filled(start_cluster):
-    cluster = start_cluster(**FOUR_MACHINES)
+    cluster = start_cluster(**FOUR_MACHINES, failure_timeout="60s")
     capacity_bytes = sum(node["capacity_bytes"] for node in cluster.get_status()["pool_nodes"]) // 2
     write_spread_data(cluster, capacity_bytes * 76 // 100)
     cluster.kill_nodes("pool-1")
-    deadline = time.monotonic() + USAGE_REPORT_SECONDS
-    while time.monotonic() < deadline:
-        assert "Redundancy returns" not in get_risks(cluster)
+    cluster.wait_for_state("pool-1", "down")
     assert "The rebuild is blocked" in get_risks(cluster)
 
 

@@ -164,6 +164,17 @@ def test_deletion_refuses_a_paused_process_without_a_queue_until_it_exits(cluste
     cluster.run_command("volume", "delete", "disk")
 
 
+@pytest.mark.xfail(reason="only a connection records the handles of a process without a session",
+                   strict=True, raises=pytest.fail.Exception)
+def test_deletion_refuses_a_paused_process_without_a_queue_after_restarts(cluster):
+    with pause_process_without_queue(cluster):
+        for name in cluster.get_node_names("controller"):
+            cluster.terminate_nodes(name)
+            cluster.start_node(name)
+            cluster.wait_for_health()
+        expect_refused_deletion(cluster)
+
+
 def write_after_pause(config_path, pipe):
     """Opens the volume "empty", and its queue only when `pipe` asks for the write."""
     library = ctypes.CDLL(str(LIBRARY_PATH))

@@ -241,6 +241,35 @@ TEST(ReplicaPlacement, SliceLoadsWithoutOneReplicaAfterACrashOfAllPoolNodes) {
   run_scenario("map.verify_replicas", script);
 }
 
+TEST(ReplicaPlacement, RedundancyReturnsAfterADiskIsReplacedWhileHostsFillThePool) {
+  const auto script = [](Scenario& scenario) {
+    uint64_t write_count = 0;
+    const auto fill_pool = [&] {
+      for (int refusal_count = 0; refusal_count < 50; ++write_count) {
+        const uint64_t block =
+            write_count % kExtentCount * kBlocksPerExtent + write_count / kExtentCount * 8;
+        const RequestPointer write = scenario.submit(0, RequestType::kWrite, block, 8);
+        if (!scenario.run_until([&] { return write->is_complete; }, 100ms) || write->error != 0) {
+          ++refusal_count;
+        }
+      }
+    };
+    FilledPool pool(scenario, 10);
+    fill_pool();
+    for (const char* name : {"pool-1", "pool-2"}) {
+      SimulatedNode& node = scenario.get_node(name);
+      scenario.destroy_node(node);
+      scenario.wait_for_eviction(node);
+      node.start();
+      fill_pool();
+      scenario.wait_for_redundancy();
+    }
+  };
+  ClusterOptions options = make_machine_options(3);
+  options.may_fill_pool = true;
+  EXPECT_EQ(run_script(script, options, 1), "");
+}
+
 // Expected to fail: the rebuild and the overwrites together fill a remaining pool node.
 TEST(ReplicaPlacement, AllDataCanBeOverwrittenWhileAMachineIsDown) {
   const auto script = [](uint64_t percent, Scenario& scenario) {

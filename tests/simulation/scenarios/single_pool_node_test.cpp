@@ -327,6 +327,31 @@ TEST(SinglePoolNode, WriteAcrossSlicesSurvivesItsDestage) {
   EXPECT_NE(run_script(script, make_short_age_options(), 1, "commit_independent_records"), "");
 }
 
+TEST(SinglePoolNode, WaitingFuaWritesDelayNoLargeRequestOfAnotherVolume) {
+  const auto script = [](Scenario& scenario) {
+    const Volume other_volume = scenario.volume;
+    const SimulatedNode& home = scenario.get_home();
+    scenario.use_new_volume(WritePolicy::kWriteBack);
+    evict_node(scenario, scenario.get_replica(1));
+    // Together they exceed a host's limit of buffered bytes at that controller.
+    for (uint64_t extent = 0, write_count = 0; write_count < 300; ++extent) {
+      const uint64_t block = extent % (scenario.volume.size / kExtentSize) * kBlocksPerExtent;
+      if (&scenario.get_home(block) != &home) continue;
+      scenario.submit_fua_write(0, block, kBlocksPerExtent);
+      ++write_count;
+    }
+    scenario.run_for(1s);
+    scenario.volume = other_volume;
+    scenario.write(0, 0, kBlocksPerExtent);
+    scenario.wait_for(scenario.submit(0, kRead, 0, kBlocksPerExtent));
+  };
+  ClusterOptions options = make_two_pool_options(3);
+  options.shard_cache_size = size_t{1} << 30;
+  options.disk_size = uint64_t{2} << 30;
+  options.client = {};
+  EXPECT_EQ(run_script(script, options, 1), "");
+}
+
 // Expected to fail: only a map change voids the shutdown markers that the pool node has requested.
 TEST(SinglePoolNode, PlainWritesContinueAfterAShutdownWithoutTheDatabase) {
   const auto script = [](Scenario& scenario) {

@@ -8,6 +8,7 @@
 #include "controller/durability/flush_coordinator.hpp"
 #include "map/sole_writers.hpp"
 #include "simulation/cluster/slice_moves.hpp"
+#include "simulation/scenarios/expected_failure.hpp"
 #include "simulation/scenarios/hot_range.hpp"
 #include "simulation/scenarios/part_frames.hpp"
 #include "simulation/scenarios/scenario.hpp"
@@ -353,6 +354,26 @@ TEST(SoleWriter, OtherSessionWritesWithOnePoolNode) {
   ClusterOptions options = make_sole_writer_options();
   options.pool_count = 2;
   run_scenario("release_excluded_writes", script, options, RuleKind::kLiveness);
+}
+
+// Expected to fail: the write needs either two disks or the sole writer's revocation.
+TEST(SoleWriter, OtherSessionWritesWithOnePoolNodeAndWithoutTheDatabase) {
+  const auto script = [](Scenario& scenario) {
+    SimulatedNode& replica = scenario.get_replica(0);
+    commit_until_partial(scenario);
+    replica.kill();
+    scenario.wait_for_eviction(replica);
+    scenario.run_for(kShortDelay);
+    scenario.write(0);
+    block_database(scenario);
+    const RequestPointer write = scenario.submit(1, kWrite);
+    const bool is_answered = scenario.run_until([&] { return write->is_complete; }, 5s);
+    scenario.finish_scenario();
+    Scenario::require(is_answered, "a reply without the database");
+  };
+  ClusterOptions options = make_sole_writer_options();
+  options.pool_count = 2;
+  expect_known_failure("a reply without the database", script, options);
 }
 
 // Host 0 and the two controllers of its block do not learn of the revocation in time.

@@ -1,4 +1,6 @@
 // Probes of a TCP connection, which has only the bytes of its next reply for them.
+#include <gtest/gtest-spi.h>
+
 #include "base/test_hooks.hpp"
 #include "map/volume_limits.hpp"
 #include "unit/nbd/nbd_fixture.hpp"
@@ -158,6 +160,13 @@ TEST_F(ClientProberTest, SingleWriteSurvivesFourteenChallenges) {
     send_write(structured_client, 0, 14, flags);
     EXPECT_THAT(structured_client.receive_chunk(), testing::Pair(kChunkNone, ""));
   }
+}
+
+// Expected to fail: a reply has only 14 bytes that can precede its result.
+TEST_F(ClientProberTest, SingleWriteSurvivesTwentyChallenges) {
+  send_write(client, 0, 20);
+  const bool is_closed = client.wait_for_close();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_closed), "is_closed");
 }
 
 TEST_F(ClientProberTest, ThrottledWriteDelaysNoProbeOfAFuaWrite) {

@@ -1,4 +1,6 @@
 // A shard that cannot keep more overwritten versions makes writes wait, and never deadlocks.
+#include <gtest/gtest-spi.h>
+
 #include "pool_fixture.hpp"
 
 namespace symblock {
@@ -375,6 +377,38 @@ TEST_F(OverwriteLimit, ShardsThatAreFullOfKeptVersionsLoadWithoutANodeThatIsDown
               disabled_rule.empty())
         << disabled_rule;
   }
+}
+
+// Expected to fail: the shard may release no kept version until it has copied the missed write.
+TEST_F(OverwriteLimit, ShardThatIsFullOfKeptVersionsCopiesMissedWritesFromAReplacement) {
+  const auto try_load = [this](bool is_full) {
+    test_hooks.disabled_rule = "pool.limit_overwrites";
+    start_cluster({.node_count = 3, .base_slice_count = 64});
+    const uint64_t block = find_extent({1, 2});
+    write_blocks(block, kWriteBlockCount, 1);
+    set_link_broken(1, 2, true);
+    set_link_broken(1, 3, true);
+    TestWrite write{
+        {TestHome::make_put(block, 1, is_full ? overwrite_until_blocked(2, block) : 2)}};
+    while (is_full && home->write_to(2, write).status == PoolStatus::kOk)
+      ++write.records[0].version;
+    test_hooks.disabled_rule = {};
+    cluster->cut_power(2);
+    cluster->evict(2);
+    run_for(100ms);
+    home->adopt_map();
+    write_blocks(block + kWriteBlockCount, kWriteBlockCount, write.records[0].version + 1);
+    for (const NodeId node : {1, 3}) cluster->cut_power(node);
+    for (const NodeId node : {2, 3}) restart_verified_node(node);
+    run_for(2s);
+    cluster->evict(1);
+    run_for(5s);
+    home->adopt_map();
+    return !home->list_in_sync_nodes(block).empty();
+  };
+  EXPECT_TRUE(try_load(false));
+  const bool is_loaded = try_load(true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_loaded), "is_loaded");
 }
 
 TEST_F(OverwriteLimit, OfflineSlicesOfAFullShardDoNotStopTheWritesToItsOtherSlices) {

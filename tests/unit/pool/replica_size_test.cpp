@@ -1,4 +1,6 @@
 // Placement of replicas whose sizes differ.
+#include <gtest/gtest-spi.h>
+
 #include "map/node_transitions.hpp"
 #include "pool_fixture.hpp"
 
@@ -39,6 +41,34 @@ TEST_F(ReplicaSize, LargeReplicaIsRebuiltOnAShardThatHasSpace) {
   cluster->evict(failed_node);
   run_for(10s);
   EXPECT_TRUE(cluster->is_healthy());
+}
+
+// Expected to fail: three nodes could hold these replicas at 90% each, but no single move fits.
+TEST_F(ReplicaSize, RebuildExchangesReplicasToMakeRoom) {
+  start_cluster({.node_count = 4, .base_slice_count = 32, .reports_capacity = true});
+  const MapPointer map = cluster->get_map();
+  std::set<size_t> filled_indexes;
+  const auto fill_shared_base_slice = [&](NodeId first, NodeId second, uint64_t percent) {
+    for (size_t index = 0; index < map->base_slices.size(); ++index) {
+      const auto& replicas = map->base_slices[index]->pool_replicas;
+      if (std::ranges::any_of(replicas, make_node_predicate(first)) &&
+          std::ranges::any_of(replicas, make_node_predicate(second)) &&
+          filled_indexes.insert(index).second) {
+        return fill_base_slice(index, get_metrics(1).capacity_bytes / kBlockSize * percent / 100);
+      }
+    }
+    FAIL() << "nodes " << first << " and " << second << " share no further base slice";
+  };
+  fill_shared_base_slice(3, 4, 45);
+  fill_shared_base_slice(1, 4, 35);
+  fill_shared_base_slice(1, 2, 25);
+  fill_shared_base_slice(1, 2, 20);
+  fill_shared_base_slice(1, 3, 10);
+  cluster->kill_node(1);
+  cluster->evict(1);
+  run_for(30s);
+  const bool is_healthy = cluster->is_healthy();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_healthy), "is_healthy");
 }
 
 }  // namespace

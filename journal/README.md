@@ -345,5 +345,6 @@ of its time. [The manual](../docs/README.md) describes the current one.
 - [The promise check excused too much after a loss](loss-check-exemptions.md)
 - [Verifying every read under load](read-verification.md)
 - [The failures of random seeds](seed-failures.md)
+- [Known issues without a test](known-issue-review.md)
 - [What the simulator found](simulator-findings.md)
 - [Two upgrade tests failed when they ran at the same time](upgrade-tests-share-an-address.md)

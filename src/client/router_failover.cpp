@@ -62,10 +62,21 @@ void Router::pause_datagrams() {
 }
 
 void Router::count_restart(ClientOperation& operation) const {
-  if (!operation.is_mutation() || operation.restart_count == UINT16_MAX) return;
-  const RoutingKey key =
-      get_routing_key(operation.request->volume.id, operation.offset / kBlockSize);
-  if (map_->get_slice(key).epoch > operation.sent_map_version) ++operation.restart_count;
+  if (operation.restart_count == UINT16_MAX || operation.type == IoOperation::kFlush ||
+      (!operation.is_mutation() && !is_rule_enabled("count_read_restarts"))) {
+    return;
+  }
+  const auto has_new_epoch = [&](VolumeId volume_id) {
+    const RoutingKey key = get_routing_key(volume_id, operation.offset / kBlockSize);
+    return map_->get_slice(key).epoch > operation.sent_map_version;
+  };
+  // A clone's request needs the homes of all its ancestors, for the time of the whole chain.
+  const VolumeId volume_id = operation.request->volume.id;
+  if (has_new_epoch(volume_id) ||
+      (std::ranges::any_of(map_->get_ancestors(volume_id), has_new_epoch, &Ancestor::volume_id) &&
+       is_rule_enabled("count_inherited_restarts"))) {
+    ++operation.restart_count;
+  }
 }
 
 void Router::defer(ClientOperation& operation, uint64_t delay_ticks) {

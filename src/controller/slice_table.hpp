@@ -28,7 +28,7 @@ struct LocalCopy {
   CopyRole role = CopyRole::kRetained;
   ShardId home_shard;
   std::optional<Timestamp> last_move_time;  // The end of the slice's last move.
-  uint16_t max_restart_count = 0;           // Of the writes that hosts have sent since then.
+  uint16_t max_restart_count = 0;           // Of the requests that hosts have sent since then.
   // If not 0, every write of another home that may take effect was submitted before this time, or
   // before the last barrier of `home_shard` arrived. It is current only for a mirror.
   ShardTime other_home_time = 0;

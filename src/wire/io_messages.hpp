@@ -111,7 +111,8 @@ struct IoRequest {
   ShardTime shard_time = 0;       // The writer's evidence, of the home's clock.
   WriterId writer_id = 0;
   uint16_t timeout_count = 0;  // The kUnconfirmed replies to earlier attempts.
-  uint16_t restart_count = 0;  // A write's earlier attempts that a new epoch of its slice followed.
+  // The earlier attempts that a new epoch of the request's slice, or of an ancestor's, followed.
+  uint16_t restart_count = 0;
   // If not 0, a read, a query or a listing is for the volume's snapshot with this cut.
   MapVersion cut_version = 0;
 };

@@ -50,7 +50,7 @@ bool store_read_reply(ParentBlocks& blocks, uint32_t first_index, uint32_t block
 }  // namespace
 
 bool ParentReader::start_read(Ancestors ancestors, IoOperation operation, uint64_t first_block,
-                              uint32_t block_count, Callback callback) {
+                              uint32_t block_count, uint16_t restart_count, Callback callback) {
   const Ancestor& parent = ancestors.front();
   const auto [entry, is_new] = reads_.try_emplace(
       {parent.volume_id, parent.cut.cut_version, first_block, block_count, operation});
@@ -75,6 +75,7 @@ bool ParentReader::start_read(Ancestors ancestors, IoOperation operation, uint64
   record_probe(pieces.size() == 1 ? "controller.parent_read" : "controller.parent_read_split");
   read.blocks = std::make_shared<ParentBlocks>(ParentBlocks{first_block, block_count});
   read.piece_count = pieces.size();
+  read.restart_count = restart_count;
   const size_t level = is_rule_enabled("window_per_clone_level") ? ancestors.size() : 0;
   for (const auto& [shard, piece] : pieces) {
     Window& window = windows_.try_emplace({shard, level}, Window{shard}).first->second;
@@ -99,6 +100,7 @@ void ParentReader::send_pieces(Window& window) {
                            .operation = key.operation,
                            .hop_count = UINT8_MAX,
                            .flags = kIoInherited,
+                           .restart_count = piece.read->second.restart_count,
                            .cut_version = key.cut_version};
     const auto handle_reply = [this, &window, piece](const IoReply& reply, ByteSpan body) {
       window.sent_block_count -= piece.block_count;

@@ -39,8 +39,9 @@ class ParentReader {
 
   // Reads or queries blocks of the snapshot `ancestors.front()`. Returns false, and drops
   // `callback`, if one of their homes cannot be reached now.
+  // `restart_count` is the host's, and delays the next moves of the snapshot's slices.
   [[nodiscard]] bool start_read(Ancestors ancestors, IoOperation operation, uint64_t first_block,
-                                uint32_t block_count, Callback callback);
+                                uint32_t block_count, uint16_t restart_count, Callback callback);
 
  private:
   // A snapshot never changes, so equal reads share one reply.
@@ -58,6 +59,7 @@ class ParentReader {
     std::shared_ptr<ParentBlocks> blocks;  // Null after a failure.
     std::vector<Callback> callbacks;
     size_t piece_count = 0;
+    uint16_t restart_count = 0;
   };
 
   using PendingReads = std::map<ReadKey, PendingRead>;

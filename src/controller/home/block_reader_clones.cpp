@@ -150,7 +150,7 @@ bool BlockReader::start_parent_read(Request& request) {
   if (!home_.shard.parent_reader.start_read(
           get_ancestors(request, fetch.first_block),
           is_query ? IoOperation::kQueryAllocation : IoOperation::kRead,
-          fetch.first_block + first_index, end_index - first_index,
+          fetch.first_block + first_index, end_index - first_index, request.header.restart_count,
           home_.bind_callback(handle_blocks))) {
     return false;
   }

@@ -350,6 +350,7 @@ RequestExecutor::Outcome RequestExecutor::try_read(Request& request) {
   home_.shard.router.send_blocks(request.reply, {checksums.data(), checksums.size()},
                                  {blocks.data(), blocks.size()});
   if (!request.is_part() && !request.is_inherited()) ++home_.shard.metrics.host_operation_count;
+  if (request.header.restart_count != 0) home_.shard.router.clear_restarts(request);
   home_.shard.router.release_request(request);
   return Outcome::kHandled;
 }
@@ -368,6 +369,7 @@ RequestExecutor::Outcome RequestExecutor::try_query(Request& request) {
     store_value(output, bitmap);
   }
   if (!request.is_inherited()) ++home_.shard.metrics.host_operation_count;
+  if (request.header.restart_count != 0) home_.shard.router.clear_restarts(request);
   home_.shard.router.release_request(request);
   return Outcome::kHandled;
 }

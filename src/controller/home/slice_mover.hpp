@@ -11,7 +11,8 @@
 
 namespace symblock {
 
-// Up to this IoRequest::restart_count, a write prolongs no interval. One move can cause that many.
+// Up to this IoRequest::restart_count, a request prolongs no interval. One move can cause that
+// many.
 inline constexpr uint16_t kMaxIgnoredRestartCount = 2;
 
 class SliceMover {

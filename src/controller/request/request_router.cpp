@@ -104,8 +104,8 @@ bool RequestRouter::handle_message(Channel& channel, const Message& message) {
   request.block_count = count_touched_blocks(header->offset, header->length);
   request.key = get_routing_key(header->volume_id, request.first_block);
   // Before the admission: a host may reroute its write each time before it has sent the payload.
-  if (header->restart_count > kMaxIgnoredRestartCount && !request.is_read_only() &&
-      check_permission(request) == IoStatus::kOk) [[unlikely]] {
+  if (header->restart_count > kMaxIgnoredRestartCount &&
+      (request.is_inherited() || check_permission(request) == IoStatus::kOk)) [[unlikely]] {
     report_restarts(*header);
   }
   if (!context_.admission.admit_request(request, arrival)) [[unlikely]] {
@@ -160,10 +160,10 @@ void RequestRouter::report_restarts(const IoRequest& header) {
       .send_request(MessageType::kIoRequest, ping, 0, [](const IoReply&, ByteSpan) {});
 }
 
-// Writes with a lower count report it again if they are restarted.
-void RequestRouter::clear_restarts(const Request& write) {
-  LocalCopy& copy = *context_.slices.find_copy(write.key);
-  if (write.header.restart_count >= copy.max_restart_count &&
+// Requests with a lower count report it again if they are restarted.
+void RequestRouter::clear_restarts(const Request& request) {
+  LocalCopy& copy = *context_.slices.find_copy(request.key);
+  if (request.header.restart_count >= copy.max_restart_count &&
       is_rule_enabled("clear_restart_count")) {
     copy.max_restart_count = 0;
   }

@@ -52,8 +52,8 @@ class RequestRouter final : public ScheduledRequestHandler {
   // Sends `header` and the payload of `request` to the home, which is another shard. Returns kOk if
   // `callback` will get the reply, and otherwise the status for the requester.
   IoStatus send_to_home(const Request& request, IoRequest header, PeerLink::ReplyCallback callback);
-  // The write needs no more round trips to its host, and so no longer delays its slice's moves.
-  void clear_restarts(const Request& write);
+  // The request needs no more round trips to its host, and so no longer delays its slice's moves.
+  void clear_restarts(const Request& request);
   void relay_reply(ReplyTarget target, const IoReply& reply, ByteSpan body);
 
   // Returns a reply without credits.

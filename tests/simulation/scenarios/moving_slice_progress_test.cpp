@@ -77,6 +77,38 @@ void run_moving_slice(std::string_view rule, const std::function<void(Scenario&)
 // The tests of kMoveWaitRule use it, so that their writes take several intervals.
 constexpr Duration kShortMoveInterval = 40ms;
 
+// Each home must load the snapshot's block from the pool, which takes several intervals.
+void run_slow_read(std::string_view rule, bool reads_clone) {
+  ClusterOptions options = make_moving_slice_options();
+  options.controller.min_move_interval = kShortMoveInterval;
+  const auto script = [&](Scenario& scenario) {
+    scenario.write(0);
+    const SnapshotHandle snapshot = scenario.create_snapshot(scenario.volume);
+    scenario.write(0);
+    Volume clone = scenario.create_clone(snapshot);
+    const auto shares_slice = [&] {
+      return scenario.get_map()->get_slice(get_routing_key(clone.id, kBlock)).first_key ==
+             scenario.get_slice().first_key;
+    };
+    while (shares_slice()) clone = scenario.create_clone(snapshot);
+    scenario.refresh_host_maps();
+    set_disk_latency(scenario, 8 * kShortMoveInterval);
+    run_move(scenario, MoveKind::kCopyAndSwap);
+    const RequestPointer read =
+        reads_clone ? make_request(RequestType::kRead, clone, kBlock * kBlockSize, kBlockSize)
+                    : snapshot.make_request(RequestType::kRead, kBlock * kBlockSize, kBlockSize);
+    scenario.get_hosts().front().submit(read);
+    move_until_complete(scenario, read, MoveKind::kSwap);
+  };
+  run_scenario(rule, script, options, RuleKind::kLiveness);
+}
+
+TEST(RequestedSwap, LetsASlowReadComplete) { run_slow_read("count_read_restarts", false); }
+
+TEST(RequestedSwap, LetsAClonesSlowReadOfItsParentComplete) {
+  run_slow_read("count_inherited_restarts", true);
+}
+
 TEST(RequestedSwap, LetsASpanningWriteComplete) {
   run_moving_slice("map.home_reports_swap", [](Scenario& scenario) {
     set_disk_latency(scenario, 20ms);

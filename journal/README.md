@@ -206,6 +206,7 @@ of its time. [The manual](../docs/README.md) describes the current one.
 - [Schedules, and the rate of cuts](schedules.md)
 - [Rolling a volume back, and listing changes](volume-rollback.md)
 - [Clones](clones.md)
+- [Replication to a second cluster](replication.md)
 - [Stalled disks](stalled-disks.md)
 - [Three pool replicas](three-replicas.md)
 - [Undelete](undelete.md)

@@ -16,6 +16,7 @@
 #include "map/cluster_map.hpp"
 #include "map/host_transitions.hpp"
 #include "map/volume_limits.hpp"
+#include "map/volume_replication.hpp"
 #include "security/credential.hpp"
 #include "shard/revoked_write.hpp"
 #include "shard/shard_counters.hpp"
@@ -147,6 +148,15 @@ enum class AdminOperation : uint8_t {
   // none. The IDs are consecutive, from AdminReply::first_id.
   kCloneVolumes = 112,
 
+  // The steps of map/volume_replication.hpp. All use `replication`, and the target's have the names
+  // of its volumes.
+  kHoldReplicatedSnapshots = 113,  // name (the schedule), ids (of snapshots), creation_time.
+  kCreateReplicas = 114,
+  // accept_data_loss, detaches_clients, creation_time. Returns as kBeginRollback does.
+  kBeginReplication = 115,
+  kSnapshotReplicas = 116,   // name, creation_time. Returns as kCreateSnapshots does.
+  kCommitReplication = 117,  // count (the snapshots to keep).
+
   // names, limits. All or none. Returns at once; each host applies it with its next map.
   kSetVolumeLimits = 120,
 
@@ -169,6 +179,7 @@ struct ScheduleOptions {
   std::optional<uint32_t> keep_count;
   std::optional<FullPoolAction> full_pool_action;
   std::vector<std::string> removed_names;  // Of volumes.
+  bool ends_replication = false;
 };
 
 struct AdminRequest {
@@ -203,6 +214,7 @@ struct AdminRequest {
   AdminRole admin_role = AdminRole::kViewer;
   LimitChange limits{};
   uint32_t max_cluster_version = kFirstClusterVersion;  // As in Session.
+  ReplicationRequest replication{};
 };
 
 // The body of kAdminRequest. Retries repeat it unchanged, and the map's receipts ensure that it

@@ -67,6 +67,11 @@ AdminOperationTraits get_operation_traits(AdminOperation operation) {
     case kCreateSchedule:      return {"schedule create", kOperator, kNoHost, kUnfenced, kVolumeIds};
     case kSetSchedule:         return {"schedule set", kOperator, kNoHost, kUnfenced, kFetchedMap};
     case kDeleteSchedule:      return {"schedule delete", kOperator, kNoHost, kUnfenced, kFetchedMap};
+    case kHoldReplicatedSnapshots: return {"", kOperator, kNoHost, kUnfenced, kUnchecked};
+    case kCreateReplicas:      return {"replicate", kOperator, kNoHost, kUnfenced, kUnchecked};
+    case kBeginReplication:    return {"replicate", kOperator, kNoHost, kUnfenced, kSendersMap};
+    case kSnapshotReplicas:    return {"", kOperator, kNoHost, kUnfenced, kSendersMap};
+    case kCommitReplication:   return {"", kOperator, kNoHost, kUnfenced, kUnchecked};
     case kCreateAdministrator: return {"admin create", kAdministrator, kNoHost, kUnfenced, kUnchecked};
     case kDeleteAdministrator: return {"admin delete", kAdministrator, kNoHost, kAwaited, kFetchedMap};
     case kReadAuditLog:        return {"", kViewer, kNoHost, kUnfenced, kUnchecked};

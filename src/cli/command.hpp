@@ -21,6 +21,7 @@ void add_status_command(CLI::App& root, CommandOptions& client);
 void add_volume_commands(CLI::App& root, CommandOptions& client);
 void add_snapshot_commands(CLI::App& root, CommandOptions& client);
 void add_schedule_commands(CLI::App& root, CommandOptions& client);
+void add_replicate_command(CLI::App& root, CommandOptions& client);
 void add_rollback_commands(CLI::App& noun, CommandOptions& client);
 void add_host_commands(CLI::App& root, CommandOptions& client);
 void add_administrator_commands(CLI::App& root, CommandOptions& client);

@@ -29,6 +29,7 @@ void add_commands(CLI::App& root, CommandOptions& client, char** arguments) {
   add_volume_commands(root, client);
   add_snapshot_commands(root, client);
   add_schedule_commands(root, client);
+  add_replicate_command(root, client);
   add_host_commands(root, client);
   add_administrator_commands(root, client);
   add_session_commands(root, client);

@@ -57,6 +57,8 @@ void add_schedule_set_command(CLI::App& noun, CommandOptions& client) {
       .add_option("--remove", change.options.removed_names,
                   "Volumes to remove. Their snapshots remain, and no longer expire")
       ->type_name("VOLUME");
+  command.add_flag("--end-replication", change.options.ends_replication,
+                   "Release the snapshots that 'replicate' holds, for all targets");
 }
 
 void add_schedule_list_command(CLI::App& noun, CommandOptions& client) {
@@ -71,7 +73,8 @@ void add_schedule_list_command(CLI::App& noun, CommandOptions& client) {
                                    {"SNAPSHOTS", "snapshot_count"},
                                    {"LAST RUN", "last_run_time"},
                                    {"SKIPPED", "skipped_volume_count"},
-                                   {"BEHIND", "is_behind"}},
+                                   {"BEHIND", "is_behind"},
+                                   {"LAG (s)", "replication_lag_seconds"}},
                                   client.is_json);
                      });
 }

@@ -2,11 +2,13 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 namespace symblock {
 namespace {
 
-constexpr size_t kCopyQueueDepth = 64;
+constexpr size_t kCopyQueueDepth = 512;
+constexpr uint64_t kMaxBufferedBytes = uint64_t{64} << 20;
 
 bool is_all_zeros(ByteSpan bytes) {
   return bytes.front() == std::byte{0} &&
@@ -15,8 +17,10 @@ bool is_all_zeros(ByteSpan bytes) {
 
 }  // namespace
 
-RangeCopier::RangeCopier(Client& client, std::vector<CopyJob> jobs, Callback callback)
-    : client_(client),
+RangeCopier::RangeCopier(Client& source_client, Client& target_client, std::vector<CopyJob> jobs,
+                         Callback callback)
+    : source_client_(source_client),
+      target_client_(target_client),
       jobs_(std::move(jobs)),
       callback_(std::move(callback)),
       transfers_(kCopyQueueDepth) {
@@ -38,7 +42,7 @@ bool RangeCopier::has_ranges_left() {
 }
 
 void RangeCopier::start_transfers() {
-  while (result_ && !idle_transfers_.empty()) {
+  while (result_ && !idle_transfers_.empty() && buffered_bytes_ < kMaxBufferedBytes) {
     const bool may_flush = flush_count_ != 0 || idle_transfers_.size() == transfers_.size();
     if (!has_ranges_left() && (!may_flush || flush_count_ == jobs_.size())) return;
     Transfer& transfer = *idle_transfers_.back();
@@ -63,6 +67,7 @@ void RangeCopier::read_next_range(Transfer& transfer) {
   transfer.job = &job;
   transfer.range = {offset, length};
   transfer.data.assign(length, std::byte{0});
+  buffered_bytes_ += length;
   if (offset >= job.source.size) return write_run(transfer, offset);
   submit_request(transfer, RequestType::kRead,
                  {offset, std::min(length, job.source.size - offset)});
@@ -94,12 +99,13 @@ void RangeCopier::submit_request(Transfer& transfer, RequestType type, ByteRange
       .length = range.length,
       .buffer = has_data ? transfer.data.data() + (range.offset - transfer.range.offset) : nullptr,
       .handler = this};
-  result_ = client_.submit(transfer);
+  result_ = (type == RequestType::kRead ? source_client_ : target_client_).submit(transfer);
   if (!result_) idle_transfers_.push_back(&transfer);
 }
 
 void RangeCopier::handle_completion(BlockRequest& request, int error) {
   auto& transfer = static_cast<Transfer&>(request);
+  ++completed_request_count_;
   if (error != 0 && result_) {
     result_ = make_error(error, "a {} of {} bytes at offset {} of volume {} failed: {}",
                          request.type == RequestType::kRead    ? "snapshot read"
@@ -114,6 +120,7 @@ void RangeCopier::handle_completion(BlockRequest& request, int error) {
   if (result_ && next_offset < transfer.range.offset + transfer.range.length) {
     write_run(transfer, next_offset);
   } else {
+    buffered_bytes_ -= std::exchange(transfer.data, {}).size();
     idle_transfers_.push_back(&transfer);
     start_transfers();
   }

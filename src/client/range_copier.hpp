@@ -5,14 +5,9 @@
 #include <functional>
 #include <vector>
 
-#include "client/client.hpp"
+#include "client/range_scan.hpp"
 
 namespace symblock {
-
-struct ByteRange {
-  uint64_t offset = 0;
-  uint64_t length = 0;
-};
 
 struct CopyJob {
   VolumeHandle source;
@@ -26,13 +21,16 @@ class RangeCopier final : private CompletionHandler {
   using Callback = std::function<void(const Result<void>&)>;
 
   // `callback` runs once no request is unfinished, from the event loop. `jobs` is not empty.
-  RangeCopier(Client& client, std::vector<CopyJob> jobs, Callback callback);
+  // The clients share a reactor, and may be one.
+  RangeCopier(Client& source_client, Client& target_client, std::vector<CopyJob> jobs,
+              Callback callback);
   RangeCopier(const RangeCopier&) = delete;
   RangeCopier& operator=(const RangeCopier&) = delete;
 
   // If it fails, the callback does not run.
   Result<void> start();
   [[nodiscard]] uint64_t get_copied_bytes() const { return copied_bytes_; }
+  [[nodiscard]] uint64_t get_completed_request_count() const { return completed_request_count_; }
 
  private:
   // One request at a time, for up to one extent.
@@ -49,7 +47,8 @@ class RangeCopier final : private CompletionHandler {
   void submit_request(Transfer& transfer, RequestType type, ByteRange range);
   void handle_completion(BlockRequest& request, int error) override;
 
-  Client& client_;
+  Client& source_client_;
+  Client& target_client_;
   std::vector<CopyJob> jobs_;
   Callback callback_;
   std::deque<Transfer> transfers_;
@@ -57,7 +56,9 @@ class RangeCopier final : private CompletionHandler {
   size_t job_index_ = 0;
   size_t range_index_ = 0;
   size_t flush_count_ = 0;  // Those that were started.
+  uint64_t buffered_bytes_ = 0;
   uint64_t copied_bytes_ = 0;
+  uint64_t completed_request_count_ = 0;
   Result<void> result_;
 };
 

@@ -387,7 +387,9 @@ std::optional<AdminReply> AdminService::find_outcome(PendingRequest& request) {
   }
   if ((operation == AdminOperation::kCreateSnapshots ||
        operation == AdminOperation::kFlushSnapshots ||
-       operation == AdminOperation::kBeginRollback) &&
+       operation == AdminOperation::kBeginRollback ||
+       operation == AdminOperation::kBeginReplication ||
+       operation == AdminOperation::kSnapshotReplicas) &&
       receipt->error.code == 0 && !request.envelope.request.returns_at_commit) {
     if (std::exchange(request.checked_version, map.version) == map.version) return std::nullopt;
     return find_snapshot_outcome(map, request.envelope.request, *receipt);

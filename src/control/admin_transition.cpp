@@ -208,6 +208,35 @@ Result<void> execute_volume_deletion(MapEditor& editor, const AdminRequest& requ
 }
 
 // Fails with ENOTSUP for any other operation.
+Result<void> execute_replication_operation(MapEditor& editor, const AdminRequest& request,
+                                           uint64_t& first_id) {
+  const ReplicationRequest& replication = request.replication;
+  const auto set_first_id = [&](uint64_t id) { first_id = id; };
+  switch (request.operation) {
+    case AdminOperation::kHoldReplicatedSnapshots:
+      return hold_replicated_snapshots(editor, request.name,
+                                       {replication.target_cluster_id, request.ids,
+                                        replication.replicated_time, request.creation_time});
+    case AdminOperation::kCreateReplicas:
+      return create_replicas(editor, request.names, replication.replicas).map(set_first_id);
+    case AdminOperation::kBeginReplication:
+      return begin_replication(
+                 editor, replication.replicas,
+                 {replication.version, request.detaches_clients, request.creation_time},
+                 request.accept_data_loss)
+          .map(set_first_id);
+    case AdminOperation::kSnapshotReplicas:
+      return snapshot_replicas(editor, replication, request.name, request.creation_time)
+          .map(set_first_id);
+    case AdminOperation::kCommitReplication:
+      return commit_replication(editor, replication.replicas, request.count);
+    default:
+      return make_error(ENOTSUP, "admin operation {} is unknown",
+                        static_cast<int>(request.operation));
+  }
+}
+
+// Passes any other operation on.
 Result<void> execute_snapshot_operation(MapEditor& editor, const AdminRequest& request,
                                         uint64_t& first_id) {
   switch (request.operation) {
@@ -223,8 +252,7 @@ Result<void> execute_snapshot_operation(MapEditor& editor, const AdminRequest& r
       return set_snapshots_held(editor, request.names, request.ids,
                                 request.operation == AdminOperation::kHoldSnapshots);
     default:
-      return make_error(ENOTSUP, "admin operation {} is unknown",
-                        static_cast<int>(request.operation));
+      return execute_replication_operation(editor, request, first_id);
   }
 }
 

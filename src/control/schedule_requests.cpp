@@ -27,6 +27,7 @@ Result<void> execute_schedule_request(MapEditor& editor, const AdminEnvelope& en
   schedule->interval_seconds = options.interval_seconds.value_or(schedule->interval_seconds);
   schedule->keep_count = options.keep_count.value_or(schedule->keep_count);
   schedule->full_pool_action = options.full_pool_action.value_or(schedule->full_pool_action);
+  if (options.ends_replication) schedule->replication_holds.clear();
   return store_schedule(editor, *std::move(schedule), request.names, options.removed_names);
 }
 

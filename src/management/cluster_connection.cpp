@@ -16,11 +16,16 @@ constexpr Duration kDatabaseTimeout = std::chrono::seconds(3);
 
 }  // namespace
 
+std::shared_ptr<UringReactor> create_command_reactor() {
+  return require_success(UringReactor::create(kControlReactorOptions));
+}
+
 ClusterConnection::ClusterConnection(const ClientConfig& config, NoticeHandler notice_handler,
-                                     std::shared_ptr<ConnectionGroup> group)
+                                     std::shared_ptr<ConnectionGroup> group,
+                                     std::shared_ptr<UringReactor> reactor)
     : config_(config),
       notice_handler_(std::move(notice_handler)),
-      reactor_(require_success(UringReactor::create(kControlReactorOptions))),
+      reactor_(std::move(reactor)),
       group_(std::move(group)),
       client_(*reactor_, group_->store, make_client_identity(config),
               {.endpoints = config.controller_endpoints, .first_choice = group_->first_choice}) {}

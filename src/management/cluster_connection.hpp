@@ -21,6 +21,9 @@ struct ConnectionGroup {
   std::optional<uint64_t> first_choice;
 };
 
+// Connections to different clusters may share the result. Throws CommandError.
+std::shared_ptr<UringReactor> create_command_reactor();
+
 class ClusterConnection {
  public:
   // Empty until the request has an outcome.
@@ -28,7 +31,8 @@ class ClusterConnection {
 
   // In a shared `group`, having a map proves no key: call verify_credential first.
   ClusterConnection(const ClientConfig& config, NoticeHandler notice_handler,
-                    std::shared_ptr<ConnectionGroup> group = std::make_shared<ConnectionGroup>());
+                    std::shared_ptr<ConnectionGroup> group = std::make_shared<ConnectionGroup>(),
+                    std::shared_ptr<UringReactor> reactor = create_command_reactor());
 
   // For the operations that use this connection.
   void report_progress(std::string_view text) { notice_handler_(NoticeKind::kProgress, text); }
@@ -46,6 +50,8 @@ class ClusterConnection {
 
   // Needs no etcd. Fails with EACCES if the controllers refuse the key.
   Result<void> verify_credential();
+  // As in AdminClient.
+  void stay_connected() { client_.stay_connected(); }
   [[nodiscard]] bool has_pending_requests() const { return client_.has_pending_requests(); }
 
   // Throws CommandError unless the change is committed. Returns a map that includes it.
@@ -62,12 +68,13 @@ class ClusterConnection {
   void require_administrator() const;
   // For a Client that shares this connection's event loop and map.
   [[nodiscard]] UringReactor& get_reactor() const { return *reactor_; }
+  [[nodiscard]] std::shared_ptr<UringReactor> share_reactor() const { return reactor_; }
   [[nodiscard]] MapStore& get_store() { return group_->store; }
 
  private:
   ClientConfig config_;
   NoticeHandler notice_handler_;
-  std::unique_ptr<UringReactor> reactor_;
+  std::shared_ptr<UringReactor> reactor_;
   std::shared_ptr<ConnectionGroup> group_;
   AdminClient client_;
 };

@@ -45,8 +45,8 @@ void enforce_rollback_guards(ClusterConnection& connection, const VolumeRollback
 }
 
 // Returns the ID of the snapshot of the discarded contents.
-Result<SnapshotId> close_volumes(ClusterConnection& connection,
-                                 std::span<const VolumeSnapshot> targets, bool allows_attached) {
+Result<SnapshotId> request_closing(ClusterConnection& connection,
+                                   std::span<const VolumeSnapshot> targets, bool allows_attached) {
   AdminRequest request = make_snapshot_request(AdminOperation::kBeginRollback, targets);
   request.detaches_clients = allows_attached;
   request.creation_time = read_wall_clock();
@@ -102,7 +102,7 @@ Result<void> copy_ranges(ClusterConnection& connection, SessionId session_id,
   Client client(reactor, connection.get_store(), make_client_identity(connection.get_config()),
                 session_id);
   std::optional<Result<void>> outcome;
-  RangeCopier copier(client, std::move(jobs),
+  RangeCopier copier(client, client, std::move(jobs),
                      [&](const Result<void>& result) { outcome = result; });
   if (auto result = copier.start(); !result) return result;
   const auto timer = reactor.add_timer(kCopyProgressInterval, [&] {
@@ -169,10 +169,10 @@ void roll_back_volumes(ClusterConnection& connection, const VolumeRollback& roll
   for (const VolumeSnapshot& target : targets) ids.push_back(target.volume->id);
   try {
     restore_volumes(connection, targets,
-                    require_success(close_volumes(connection, targets, rollback.detaches)));
+                    require_success(request_closing(connection, targets, rollback.detaches)));
   } catch (const CommandError& error) {
     const bool is_closed = std::ranges::any_of(ids, [map = connection.get_map()](VolumeId id) {
-      return map->find_volume(id) != nullptr && map->find_volume(id)->rollback_version != 0;
+      return map->find_volume(id) != nullptr && map->find_volume(id)->is_rolling_back();
     });
     if (!is_closed) throw;
     throw CommandError(error.get_error_number(),
@@ -203,7 +203,7 @@ void reopen_volumes(ClusterConnection& connection, const VolumeRollback& rollbac
 void add_rollback_risks(const ClusterMap& map, RiskList& risks) {
   std::vector<std::string> names;
   for (const auto& [id, volume] : *map.volumes) {
-    if (volume.rollback_version != 0 && !volume.is_deleted()) names.push_back(volume.name);
+    if (volume.is_rolling_back() && !volume.is_deleted()) names.push_back(volume.name);
   }
   if (names.empty()) return;
   risks.add_risk(Health::kDegraded,

@@ -7,6 +7,7 @@
 #include "management/command_error.hpp"
 #include "map/schedule_runs.hpp"
 #include "map/snapshot_table.hpp"
+#include "map/volume_replication.hpp"
 
 namespace symblock {
 namespace {
@@ -26,6 +27,7 @@ Json describe_schedule(const ClusterMap& map, const Schedule& schedule, size_t s
   }
   std::ranges::sort(volume_names);
   const uint64_t time = read_wall_clock();
+  const std::optional<uint64_t> lag = get_replication_lag_seconds(schedule, time);
   return {{"name", schedule.name},
           {"interval", format_duration(std::chrono::seconds(schedule.interval_seconds))},
           {"interval_seconds", schedule.interval_seconds},
@@ -38,7 +40,8 @@ Json describe_schedule(const ClusterMap& map, const Schedule& schedule, size_t s
            schedule.last_run_time != 0 ? Json(format_wall_time(schedule.last_run_time)) : Json()},
           {"next_run_time", format_wall_time(get_next_run_time(schedule, time))},
           {"is_behind", is_schedule_behind(map, schedule, time)},
-          {"skipped_volume_count", schedule.skipped_volume_count}};
+          {"skipped_volume_count", schedule.skipped_volume_count},
+          {"replication_lag_seconds", lag ? Json(*lag) : Json()}};
 }
 
 }  // namespace
@@ -79,9 +82,16 @@ void add_schedule_risks(const ClusterMap& map, RiskList& risks) {
   const uint64_t time = read_wall_clock();
   std::vector<std::string> behind_names;
   std::vector<std::string> incomplete_names;
+  std::vector<std::string> lagging_names;
   for (const auto& [id, schedule] : *map.schedules) {
     if (is_schedule_behind(map, schedule, time)) behind_names.push_back(schedule.name);
     if (schedule.skipped_volume_count != 0) incomplete_names.push_back(schedule.name);
+    if (is_replication_lagging(schedule, time)) lagging_names.push_back(schedule.name);
+  }
+  if (!lagging_names.empty()) {
+    risks.add_risk(Health::kOk, fmt::format("The replication of schedules lags: {}. See the "
+                                            "output of 'symblock replicate'.",
+                                            format_name_list(lagging_names)));
   }
   if (!behind_names.empty()) {
     risks.add_risk(

@@ -1,7 +1,7 @@
 // Allocation queries of whole volumes and snapshots, through a session of their own.
 #pragma once
 
-#include "client/range_copier.hpp"
+#include "client/range_scan.hpp"
 #include "management/cluster_connection.hpp"
 
 namespace symblock {
@@ -16,7 +16,8 @@ Result<void> check_volumes_empty(ClusterConnection& connection,
 Result<std::vector<std::vector<ByteRange>>> list_marked_ranges(
     ClusterConnection& connection, const std::vector<VolumeHandle>& handles);
 
-// Calls `task` with a new session. If the close of that fails, the session expires.
+// Calls `task` with a new session, and closes that, also after an exception. If the close fails,
+// the session expires.
 Result<void> run_in_session(ClusterConnection& connection, std::string_view command_name,
                             const std::function<Result<void>(SessionId)>& task);
 

@@ -13,6 +13,7 @@
 #include "management/volume_usage.hpp"
 #include "map/map_check.hpp"
 #include "map/map_health.hpp"
+#include "map/snapshot_names.hpp"
 #include "map/volume_access.hpp"
 #include "shard/stored_block_counts.hpp"
 
@@ -34,8 +35,14 @@ Json describe_throttling(const Volume& volume, VolumeUsage& usage) {
   return usage.throttled_percents ? Json((*usage.throttled_percents)[volume.id]) : Json();
 }
 
-Json describe_volume(const Volume& volume, const HealthSummary& summary, VolumeUsage& usage,
-                     const CloneDescriber& clones) {
+Json describe_failover_snapshot(const ClusterMap& map, const Volume& volume) {
+  if (!volume.is_replica) return {};
+  const VolumeSnapshot entry = find_snapshot(map, volume.id, volume.rollback_cut_version);
+  return entry.snapshot != nullptr ? Json(entry.get_name()) : Json();
+}
+
+Json describe_volume(const ClusterMap& map, const Volume& volume, const HealthSummary& summary,
+                     VolumeUsage& usage, const CloneDescriber& clones) {
   const bool is_lost = std::ranges::count(summary.lost_volumes, volume.id) > 0;
   const auto get_bytes = [&](VolumeId key) {
     return usage.used_bytes ? Json((*usage.used_bytes)[key]) : Json();
@@ -53,7 +60,9 @@ Json describe_volume(const Volume& volume, const HealthSummary& summary, VolumeU
                       {"throttled_percent", describe_throttling(volume, usage)},
                       {"dirty_mark", kMarkNames.at(static_cast<size_t>(volume.mark))},
                       {"has_lost_data", is_lost},
-                      {"is_rolling_back", volume.rollback_version != 0},
+                      {"is_rolling_back", volume.is_rolling_back()},
+                      {"is_replica", volume.is_replica},
+                      {"failover_snapshot", describe_failover_snapshot(map, volume)},
                       {"read_write_hosts", usage.read_write_hosts[volume.id]},
                       {"read_only_hosts", usage.read_only_hosts[volume.id]},
                       {"attached_hosts", usage.attached_hosts[volume.id]}};
@@ -90,7 +99,7 @@ Json::array_t describe_volumes(ClusterConnection& connection, const NameSelectio
   }
   selection.select_entries(volumes, std::mem_fn(&Volume::name));
   for (const Volume* volume : volumes) {
-    rows.push_back(describe_volume(*volume, summary, usage, clones));
+    rows.push_back(describe_volume(*map, *volume, summary, usage, clones));
   }
   return rows;
 }
@@ -98,7 +107,7 @@ Json::array_t describe_volumes(ClusterConnection& connection, const NameSelectio
 Json describe_volume(ClusterConnection& connection, const std::string& name) {
   const MapPointer map = connection.fetch_map();
   VolumeUsage usage = fetch_volume_usage(connection);
-  return describe_volume(require_volume(*map, name, connection.get_host_name()),
+  return describe_volume(*map, require_volume(*map, name, connection.get_host_name()),
                          summarize_health(*map), usage,
                          CloneDescriber(VolumeView(*map, connection.get_host_name())));
 }

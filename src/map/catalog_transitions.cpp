@@ -93,6 +93,9 @@ Result<VolumeId> create_volumes(MapEditor& editor, std::span<const std::string> 
 
 Result<void> resize_volume(MapEditor& editor, std::string_view name, uint64_t size) {
   return get_volume(editor.get_map(), name).and_then([&](Volume volume) -> Result<void> {
+    if (volume.is_replica) {
+      return make_error(EBUSY, "volume {:?} is a replica, and grows with its source", name);
+    }
     if (size < volume.size) {
       return make_error(EINVAL, "volume {:?} cannot shrink from {} to {} bytes", name, volume.size,
                         size);

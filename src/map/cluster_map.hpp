@@ -308,6 +308,14 @@ struct CloneParent {
   std::vector<SnapshotCut> retained_cuts;        // Those, and the cuts of its snapshots.
 };
 
+// The volume from which all copies of a replicated volume descend (map/volume_replication.hpp).
+struct VolumeOrigin {
+  uint64_t cluster_id = 0;
+  VolumeId volume_id = 0;
+
+  friend auto operator<=>(const VolumeOrigin&, const VolumeOrigin&) = default;
+};
+
 struct Volume {
   static constexpr size_t kRequiredFieldCount = 20;
 
@@ -353,8 +361,13 @@ struct Volume {
   uint64_t deletion_time = 0;
   VolumeLimits limits{};
   std::vector<Ancestor> ancestors{};  // Empty unless it is a clone. They never change.
+  VolumeOrigin origin{};              // Zeros unless replication created it. It never changes.
+  // Replication keeps it closed. rollback_version then began the newest round, and
+  // rollback_cut_version is the cut of the snapshot for a failover, or 0.
+  bool is_replica = false;
 
   [[nodiscard]] bool is_deleted() const { return deletion_version != 0; }
+  [[nodiscard]] bool is_rolling_back() const { return rollback_version != 0 && !is_replica; }
 };
 
 using SnapshotId = uint64_t;  // Starts at 1 and is never reused.
@@ -369,6 +382,8 @@ enum class SnapshotState : uint8_t {
 
 // One instant of a group of volumes (block/snapshot_cut.hpp).
 struct Snapshot {
+  static constexpr size_t kRequiredFieldCount = 12;
+
   SnapshotId id = 0;
   std::string name;
   uint64_t creation_time = 0;  // In nanoseconds since the Unix epoch.
@@ -384,13 +399,26 @@ struct Snapshot {
   SnapshotId first_id = 0;           // Of the snapshots of its request, which share their cut.
   std::vector<VolumeId> held_volume_ids{};  // Ascending. Their snapshots cannot be deleted.
   ScheduleId schedule_id = 0;               // If a schedule has taken it. May be deleted.
+  bool is_replicated = false;  // It has the name, the creation_time and the data of its source.
 };
 
 // What a schedule does while the pool is nearly full.
 enum class FullPoolAction : uint8_t { kKeep, kDeleteOldest };
 
+// The snapshots that the replication of a schedule to one cluster needs.
+struct ReplicationHold {
+  uint64_t target_cluster_id = 0;
+  std::vector<SnapshotId> snapshot_ids;  // Ascending. They may be deleted with their volumes.
+  uint64_t replicated_time = 0;  // The creation_time of the newest one that the target has, or 0.
+  uint64_t start_time = 0;       // Of the first round.
+
+  friend bool operator==(const ReplicationHold&, const ReplicationHold&) = default;
+};
+
 // Takes a snapshot of its volumes once in each interval (map/schedule_runs.hpp).
 struct Schedule {
+  static constexpr size_t kRequiredFieldCount = 11;
+
   ScheduleId id = 0;
   std::string name;
   std::vector<VolumeId> volume_ids;  // Ascending. May be empty, and may have deleted volumes.
@@ -402,6 +430,7 @@ struct Schedule {
   uint64_t last_run_time = 0;     // The creation_time of its last snapshot that was closed, or 0.
   uint32_t skipped_volume_count = 0;  // Those that its last snapshot lacks.
   uint32_t unpruned_count = 0;        // Expirations since it last raised Volume::prune_version.
+  std::vector<ReplicationHold> replication_holds{};
 
   friend bool operator==(const Schedule&, const Schedule&) = default;
 };

@@ -10,6 +10,7 @@
 #include "map/cut_transitions.hpp"
 #include "map/data_loss.hpp"
 #include "map/snapshot_table.hpp"
+#include "map/volume_replication.hpp"
 
 namespace symblock {
 namespace {
@@ -83,20 +84,6 @@ class SnapshotCapacity {
   size_t group_count_ = 0;
   size_t member_count_ = 0;
 };
-
-// Returns the results of make_snapshot_volume_id.
-std::set<VolumeId> list_snapshots_in_use(const ClusterMap& map) {
-  std::set<VolumeId> ids;
-  for (const auto& [id, attachment] : *map.attachments) {
-    if (attachment.cut_version == 0 || is_interrupted(map, attachment)) continue;
-    ids.insert(make_snapshot_volume_id(attachment.volume_id, attachment.cut_version));
-  }
-  for (const auto& [id, volume] : *map.volumes) {
-    if (volume.rollback_version == 0 || !is_rule_enabled("map.rollback_holds_snapshot")) continue;
-    ids.insert(make_snapshot_volume_id(id, volume.rollback_cut_version));
-  }
-  return ids;
-}
 
 // `snapshots` are the schedule's closed ones, oldest first. Returns copies of those that have
 // expired for some volume, without those volumes, newest first.
@@ -198,6 +185,19 @@ void record_run(MapEditor& editor, const Snapshot& snapshot) {
               return !has_snapshot_volume(snapshot, id) && map.find_live_volume(id) != nullptr;
             });
   editor.put_schedule(schedule);
+}
+
+std::set<VolumeId> list_snapshots_in_use(const ClusterMap& map) {
+  std::set<VolumeId> ids = list_snapshots_held_for_replication(map);
+  for (const auto& [id, attachment] : *map.attachments) {
+    if (attachment.cut_version == 0 || is_interrupted(map, attachment)) continue;
+    ids.insert(make_snapshot_volume_id(attachment.volume_id, attachment.cut_version));
+  }
+  for (const auto& [id, volume] : *map.volumes) {
+    if (volume.rollback_version == 0 || !is_rule_enabled("map.rollback_holds_snapshot")) continue;
+    ids.insert(make_snapshot_volume_id(id, volume.rollback_cut_version));
+  }
+  return ids;
 }
 
 void expire_snapshots(MapEditor& editor, PoolPressure pressure) {

@@ -3,6 +3,8 @@
 // then and never afterward, whichever planner looks. Times are in nanoseconds since that epoch.
 #pragma once
 
+#include <set>
+
 #include "map/map_editor.hpp"
 
 namespace symblock {
@@ -26,8 +28,12 @@ enum class PoolPressure : uint8_t {
   kCritical,  // Each schedule with FullPoolAction::kDeleteOldest also gives up one snapshot.
 };
 
+// Returns the results of make_snapshot_volume_id for the snapshots that have an NBD connection, are
+// the target of a rollback or a failover, or are held for replication.
+std::set<VolumeId> list_snapshots_in_use(const ClusterMap& map);
+
 // A volume's snapshot expires once its schedule has keep_count newer ones of that volume, one of
-// which is durable, unless it is held, has an NBD connection, or is the target of a rollback.
+// which is durable, unless it is held or in use.
 void expire_snapshots(MapEditor& editor, PoolPressure pressure);
 // Starts the sweeps that the schedule has deferred. The caller stores or erases `schedule`.
 void prune_expired_snapshots(MapEditor& editor, Schedule& schedule);

@@ -7,6 +7,7 @@
 #include "map/attachments.hpp"
 #include "map/cut_transitions.hpp"
 #include "map/data_loss.hpp"
+#include "map/volume_replication.hpp"
 
 namespace symblock {
 namespace {
@@ -151,12 +152,19 @@ Result<void> delete_snapshots(MapEditor& editor, std::span<const std::string> na
   const ClusterMap& map = editor.get_map();
   const auto snapshots = get_current_snapshots(VolumeView(map, ""), names, ids);
   if (!snapshots) return tl::unexpected(snapshots.error());
+  const std::set<VolumeId> replicated_ids = list_snapshots_held_for_replication(map);
   std::set<std::pair<SnapshotId, VolumeId>> keys;
   for (const VolumeSnapshot& entry : *snapshots) {
     if (auto result = check_snapshot_released(entry); !result) return result;
     if (entry.volume->rollback_version != 0 &&
         entry.volume->rollback_cut_version == entry.get_cut_version()) {
-      return make_error(ETXTBSY, "snapshot '{}' is the target of an unfinished rollback",
+      return make_error(ETXTBSY, "snapshot '{}' is the target of {}", entry.get_name(),
+                        entry.volume->is_replica ? "a failover" : "an unfinished rollback");
+    }
+    if (replicated_ids.contains(entry.get_snapshot_volume_id())) {
+      return make_error(ETXTBSY,
+                        "snapshot '{}' is held for replication; see 'symblock schedule set "
+                        "--end-replication'",
                         entry.get_name());
     }
     keys.emplace(entry.snapshot->id, entry.volume->id);

@@ -17,6 +17,10 @@ uint64_t compute_provisioned_bytes(const ClusterMap& map) {
 Result<const Volume*> VolumeView::get_volume(std::string_view name) const {
   Result<const Volume*> volume = get_unsealed_volume(name);
   if (!volume || (*volume)->rollback_version == 0) return volume;
+  if ((*volume)->is_replica) {
+    return make_error(EBUSY, "volume '{}' is a replica, and only its snapshots can be opened",
+                      name);
+  }
   return make_error(EBUSY, "volume '{}' is closed for a rollback; see 'symblock status'", name);
 }
 

@@ -4,6 +4,7 @@
 // volume. Each step edits nothing if it returns an error.
 #pragma once
 
+#include <map>
 #include <span>
 #include <string>
 
@@ -14,6 +15,25 @@ namespace symblock {
 
 // Returns the name of the snapshot of the discarded contents.
 std::string format_discarded_snapshot_name(MapVersion rollback_version);
+
+// Whether the volume's newest attempt has taken `snapshot`, and nobody holds it.
+bool is_discarded_snapshot(const ClusterMap& map, const Snapshot& snapshot, VolumeId id);
+
+// Whether the pool may have lost blocks of the volume's snapshot with that cut.
+bool has_pool_loss_since(const ClusterMap& map, const Volume& volume, MapVersion cut_version);
+
+// The new Volume::rollback_cut_version of each volume.
+using KeptCuts = std::map<VolumeId, MapVersion>;
+
+struct ClosingOptions {
+  MapVersion known_version = 0;  // The map version that the sender has examined.
+  bool allows_attached = false;
+  uint64_t creation_time = 0;
+};
+
+// The part of begin_rollback that replication shares. The volumes exist and are not deleted.
+Result<SnapshotId> close_volumes(MapEditor& editor, const KeptCuts& kept_cuts,
+                                 const ClosingOptions& options);
 
 // The checks of begin_rollback that do not concern durability or clients.
 Result<void> check_rollback_targets(const ClusterMap& map, std::span<const VolumeSnapshot> targets);

@@ -10,6 +10,7 @@
 #include "map/pool_space.hpp"
 #include "map/schedule_runs.hpp"
 #include "map/volume_access.hpp"
+#include "map/volume_replication.hpp"
 
 namespace symblock {
 namespace {
@@ -156,10 +157,13 @@ const char* get_role_name(NodeRole role) { return role == NodeRole::kPool ? "poo
 void add_backup_metrics(FamilyBuilder& builder, const ClusterMap& map) {
   const uint64_t time = read_wall_clock();
   std::map<std::string, size_t> counts{
-      {"all", map.schedules->size()}, {"behind", 0}, {"incomplete", 0}};
+      {"all", map.schedules->size()}, {"behind", 0}, {"incomplete", 0}, {"lagging", 0}};
+  uint64_t max_lag = 0;
   for (const auto& [id, schedule] : *map.schedules) {
     counts["behind"] += is_schedule_behind(map, schedule, time) ? 1 : 0;
     counts["incomplete"] += schedule.skipped_volume_count != 0 ? 1 : 0;
+    counts["lagging"] += is_replication_lagging(schedule, time) ? 1 : 0;
+    max_lag = std::max(max_lag, get_replication_lag_seconds(schedule, time).value_or(0));
   }
   for (const auto& [state, count] : counts) {
     builder.add_value("cluster_schedules", "Snapshot schedules by state. States overlap.", count,
@@ -168,8 +172,10 @@ void add_backup_metrics(FamilyBuilder& builder, const ClusterMap& map) {
   builder.add_value(
       "cluster_rollback_volumes", "Volumes that are closed for a rollback.",
       std::ranges::count_if(std::views::values(*map.volumes), [](const Volume& volume) {
-        return volume.rollback_version != 0 && !volume.is_deleted();
+        return volume.is_rolling_back() && !volume.is_deleted();
       }));
+  builder.add_value("cluster_replication_lag_seconds",
+                    "The age of the oldest group that a replication's target has, or 0.", max_lag);
 }
 
 void add_cluster_metrics(FamilyBuilder& builder, const ClusterMap& map) {

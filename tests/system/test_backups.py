@@ -15,7 +15,7 @@ import pytest
 from harness import find_binary, wait_until
 from host_agent import run_agent
 from volume_data import (BLOCK_SIZE, LONG_DESTAGE_AGE, MIB, assert_contents, create_filled_volume,
-                         open_disk, run_tool)
+                         open_disk, overwrite_volume, run_tool)
 
 PAGE_PATH = Path(__file__).parents[2] / "docs" / "backups.md"
 
@@ -110,6 +110,28 @@ def test_the_documented_backups_restore_through_controller_crashes(start_cluster
     run_script("qemu-img convert -f qcow2 -O raw tuesday.qcow2 tuesday.img")
     is_equal = (scratch_directory / "tuesday.img").read_bytes() == tuesday_data
     assert is_equal
+
+
+def test_the_documented_snapshots_schedules_rollbacks_and_clones(cluster):
+    def run_commands(text):
+        run_tool("bash", "-e", "-c", find_documented_commands(text),
+                 env={**cluster.get_environment(),
+                      "PATH": f"{find_binary().parent}:{os.environ['PATH']}"})
+
+    data = {name: create_filled_volume(cluster, name, MIB)
+            for name in ("data", "log", "archive", "debian")}
+    run_commands("snapshot list")
+    assert cluster.run_query("snapshot", "list") == []
+    run_commands("schedule create")
+    [schedule] = cluster.run_query("schedule", "list")
+    assert (schedule["volumes"], schedule["keep_count"]) == (["archive", "data", "log"], 72)
+    cluster.run_command("snapshot", "create", "data@monday", "log@monday")
+    overwrite_volume(cluster, "data")
+    run_commands("volume rollback")
+    assert_contents(cluster, "data", data["data"])
+    cluster.create_host("hypervisor")
+    run_commands("volume clone")
+    assert_contents(cluster, "vm-3", data["debian"])
 
 
 def test_each_earlier_snapshot_is_a_dirty_bitmap(cluster):

@@ -42,6 +42,7 @@ COMMAND_LINES = """
     schedule create hourly scheduled --every 1h --keep 2
     schedule set hourly --keep 3
     schedule list
+    replicate hourly --target-config {output}/target/client.toml --once
     schedule delete hourly
     host create web --output {output}/web.toml --nqn nqn.web
     host secrets web
@@ -124,6 +125,8 @@ def test_every_command_has_a_command_line():
 
 def test_every_command_prints_one_value(start_cluster, scratch_directory):
     cluster = start_cluster(etcd_members=3)
+    target = start_cluster(controllers=2, pool_nodes=2)
+    (scratch_directory / "target").symlink_to(target.directory)
     for line in COMMAND_LINES:
         arguments = line.format(directory=cluster.directory, output=scratch_directory).split()
         value = cluster.run_query(*arguments)

@@ -74,7 +74,7 @@ def test_example_builds_with_pkg_config_and_with_cmake(prefix, start_cluster):
 def test_systemd_accepts_the_units(prefix):
     unit_directory = prefix / "lib" / "systemd" / "system"
     unit_paths = sorted(unit_directory.glob("*.service"))
-    assert len(unit_paths) == 5
+    assert len(unit_paths) == 6
     for path in unit_paths:
         path.write_text(path.read_text().replace("=/usr/bin/", f"={prefix}/bin/"))
     # An unknown key is only a warning, on stderr.

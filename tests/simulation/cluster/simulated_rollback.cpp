@@ -113,11 +113,12 @@ void SimulatedRollback::handle_completion(BlockRequest& request, int error) {
 }
 
 void SimulatedRollback::copy_changes() {
-  copier_.emplace(host_.get_client(), std::move(jobs_), [this](const Result<void>& result) {
-    has_failed_ = !result;
-    if (result) return compare_volumes();
-    spdlog::info("rollback failed: {}", result.error().message);
-  });
+  copier_.emplace(host_.get_client(), host_.get_client(), std::move(jobs_),
+                  [this](const Result<void>& result) {
+                    has_failed_ = !result;
+                    if (result) return compare_volumes();
+                    spdlog::info("rollback failed: {}", result.error().message);
+                  });
   has_failed_ = !copier_->start();
 }
 

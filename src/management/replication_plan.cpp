@@ -1,0 +1,254 @@
+#include "management/replication_plan.hpp"
+
+#include <fmt/format.h>
+
+#include <map>
+
+#include "management/command_error.hpp"
+#include "map/schedule_transitions.hpp"
+#include "map/snapshot_table.hpp"
+#include "map/volume_replication.hpp"
+
+namespace symblock {
+namespace {
+
+// The closed snapshots of each volume, newest first.
+using SnapshotLists = std::map<VolumeId, std::vector<const Snapshot*>>;
+
+SnapshotLists list_closed_snapshots(const ClusterMap& map) {
+  SnapshotLists lists;
+  for (const Snapshot& snapshot : std::views::values(*map.snapshots)) {
+    if (!is_closed(snapshot)) continue;
+    for (const VolumeId id : snapshot.volume_ids) lists[id].push_back(&snapshot);
+  }
+  for (auto& list : std::views::values(lists)) {
+    std::ranges::sort(list, std::greater(), &Snapshot::cut_version);
+  }
+  return lists;
+}
+
+// For snapshots of volumes with one origin. Only replication copies a time in nanoseconds.
+bool are_copies(const Snapshot& first, const Snapshot& second) {
+  return (first.is_replicated || second.is_replicated) &&
+         first.creation_time == second.creation_time && first.name == second.name;
+}
+
+class ReplicationPlanner {
+ public:
+  ReplicationPlanner(ReplicationPlan& plan, const Replication& replication)
+      : plan_(plan),
+        replication_(replication),
+        source_map_(*plan.source_map),
+        target_map_(*plan.target_map),
+        source_snapshots_(list_closed_snapshots(source_map_)),
+        target_snapshots_(list_closed_snapshots(target_map_)) {}
+
+  void complete_plan() {
+    plan_.schedule = &require_schedule(source_map_, replication_.schedule_name);
+    pair_volumes();
+    check_other_schedules();
+    for (VolumePair& pair : plan_.pairs) {
+      if (pair.target != nullptr) choose_base(pair);
+    }
+    choose_snapshot();
+    for (const VolumePair& pair : plan_.pairs) {
+      if (plan_.needs_copy(pair)) check_copy(pair);
+    }
+  }
+
+ private:
+  void pair_volumes() {
+    std::multimap<VolumeOrigin, const Volume*> targets;
+    for (const Volume& volume : std::views::values(*target_map_.volumes)) {
+      if (!volume.is_deleted()) targets.emplace(get_volume_origin(target_map_, volume), &volume);
+    }
+    std::map<VolumeOrigin, const Volume*> sources;
+    for (const VolumeId id : plan_.schedule->volume_ids) {
+      const Volume* source = source_map_.find_live_volume(id);
+      if (source == nullptr) continue;
+      if (source->is_replica) {
+        throw CommandError(EPERM,
+                           "source volume '{}' is itself a replica; replicate in the other "
+                           "direction, or fail over to it first",
+                           source->name);
+      }
+      const VolumeOrigin origin = get_volume_origin(source_map_, *source);
+      const auto [first, end] = targets.equal_range(origin);
+      if (const auto [other, is_new] = sources.emplace(origin, source); !is_new) {
+        throw CommandError(EEXIST,
+                           "source volumes '{}' and '{}' are copies of one volume; remove one from "
+                           "the schedule",
+                           other->second->name, source->name);
+      }
+      if (std::distance(first, end) > 1) {
+        throw CommandError(EEXIST,
+                           "target volumes '{}' and '{}' are both copies of '{}'; delete one",
+                           first->second->name, std::next(first)->second->name, source->name);
+      }
+      plan_.pairs.push_back({source, first != end ? first->second : nullptr});
+    }
+    if (plan_.pairs.empty()) {
+      throw CommandError(EAGAIN, "schedule '{}' has no volume", plan_.schedule->name);
+    }
+    for (const VolumePair& pair : plan_.pairs) {
+      const Volume* owner = target_map_.find_volume(pair.source->name);
+      if (owner == nullptr || sources.contains(get_volume_origin(target_map_, *owner))) continue;
+      throw CommandError(EEXIST,
+                         "target volume '{}' is not a copy of the source's present volume of that "
+                         "name; rename or delete it",
+                         owner->name);
+    }
+  }
+
+  // Their rounds would stop each other, and mix their groups.
+  void check_other_schedules() const {
+    for (const Schedule& other : std::views::values(*source_map_.schedules)) {
+      if (&other == plan_.schedule ||
+          std::ranges::count(other.replication_holds, target_map_.settings.cluster_id,
+                             &ReplicationHold::target_cluster_id) == 0) {
+        continue;
+      }
+      for (const VolumePair& pair : plan_.pairs) {
+        if (!std::ranges::binary_search(other.volume_ids, pair.source->id)) continue;
+        throw CommandError(EEXIST, "schedule '{}' already replicates volume '{}' to this target",
+                           other.name, pair.source->name);
+      }
+    }
+  }
+
+  void refuse_without_acceptance(const VolumePair& pair, std::string_view cause) const {
+    if (replication_.accept_data_loss) return;
+    throw GuardError({"--accept-data-loss"},
+                     "target volume '{}' {}; to overwrite it anyway, add --once --accept-data-loss",
+                     pair.target->name, cause);
+  }
+
+  void choose_base(VolumePair& pair) {
+    const Volume& target = *pair.target;
+    if (!target.is_replica) {
+      refuse_without_acceptance(pair, "is not a replica, so hosts may have written it");
+    }
+    const auto& sources = source_snapshots_[pair.source->id];
+    for (const Snapshot* candidate : target_snapshots_[target.id]) {
+      const auto source = std::ranges::find_if(
+          sources, [&](const Snapshot* snapshot) { return are_copies(*snapshot, *candidate); });
+      if (source == sources.end()) {
+        if (target.is_replica && candidate->cut_version == target.rollback_cut_version) {
+          refuse_without_acceptance(
+              pair, fmt::format("has the snapshot '{}', which the source lacks", candidate->name));
+        }
+        continue;
+      }
+      // A diff does not list the blocks that a pool has lost.
+      if (has_pool_loss_since(source_map_, *pair.source, (*source)->cut_version)) {
+        if (replication_.zeroes_lost_data) return;
+        throw GuardError({"--zero-lost-data"},
+                         "target volume '{}' may have data that the source's pool has lost; fail "
+                         "over to it or, to overwrite it, add --once --zero-lost-data",
+                         target.name);
+      }
+      if (!has_pool_loss_since(target_map_, target, candidate->cut_version)) {
+        pair.source_base = *source;
+        pair.target_base = candidate;
+      }
+      return;
+    }
+  }
+
+  [[nodiscard]] const Volume* find_missing_volume(const Snapshot& snapshot) const {
+    for (const VolumePair& pair : plan_.pairs) {
+      if (!has_snapshot_volume(snapshot, pair.source->id)) return pair.source;
+    }
+    return nullptr;
+  }
+
+  // Takes the newest group with all volumes, but none that is older than the target's.
+  void choose_snapshot() {
+    const std::string& name = replication_.snapshot_name;
+    const Snapshot* newest_base = nullptr;
+    for (const VolumePair& pair : plan_.pairs) {
+      if (pair.source_base != nullptr &&
+          (newest_base == nullptr || pair.source_base->cut_version > newest_base->cut_version)) {
+        newest_base = pair.source_base;
+      }
+    }
+    for (const Snapshot* snapshot : source_snapshots_[plan_.pairs.front().source->id]) {
+      const bool is_candidate =
+          name.empty() ? snapshot->schedule_id == plan_.schedule->id || snapshot == newest_base
+                       : snapshot->name == name;
+      if (is_candidate && find_missing_volume(*snapshot) == nullptr) {
+        plan_.snapshot = snapshot;
+        break;
+      }
+      if (snapshot == newest_base) break;
+    }
+    if (!name.empty()) {
+      if (plan_.snapshot != nullptr) return;
+      throw CommandError(ENOENT,
+                         "the source has no snapshot {:?} that has all volumes of schedule '{}' at "
+                         "one instant, and is not older than the target's",
+                         name, plan_.schedule->name);
+    }
+    const Snapshot* newest = find_newest_snapshot(source_map_, *plan_.schedule);
+    if (const Volume* missing = newest != nullptr ? find_missing_volume(*newest) : nullptr) {
+      plan_.warning = fmt::format("snapshot '{}' lacks volume '{}', so it is not replicated",
+                                  newest->name, missing->name);
+    }
+    if (plan_.snapshot != nullptr) return;
+    throw CommandError(EAGAIN, "schedule '{}' has no new snapshot of all its volumes{}{}",
+                       plan_.schedule->name, plan_.warning.empty() ? "" : ": ", plan_.warning);
+  }
+
+  void check_copy(const VolumePair& pair) {
+    const VolumeSnapshot source{pair.source, plan_.snapshot};
+    if (has_pool_loss_since(source_map_, *pair.source, source.get_cut_version())) {
+      throw CommandError(EIO, "the source's pool has lost data of snapshot '{}'",
+                         source.get_name());
+    }
+    if (pair.target == nullptr) return;
+    if (pair.target->size > source.get_size()) {
+      throw CommandError(EAGAIN,
+                         "target volume '{}' has {} bytes, and snapshot '{}' only {}; resize the "
+                         "source volume, and wait for its next snapshot",
+                         pair.target->name, pair.target->size, source.get_name(),
+                         source.get_size());
+    }
+    for (const Snapshot* snapshot : target_snapshots_[pair.target->id]) {
+      if (snapshot->name != plan_.snapshot->name) continue;
+      throw CommandError(EAGAIN,
+                         "the target's snapshot '{}@{}' is not an intact copy of the source's; "
+                         "delete it, or wait for the next snapshot",
+                         pair.target->name, snapshot->name);
+    }
+  }
+
+  ReplicationPlan& plan_;
+  const Replication& replication_;
+  const ClusterMap& source_map_;
+  const ClusterMap& target_map_;
+  SnapshotLists source_snapshots_;
+  SnapshotLists target_snapshots_;
+};
+
+}  // namespace
+
+const Snapshot* find_newest_snapshot(const ClusterMap& map, const Schedule& schedule) {
+  const Snapshot* newest = nullptr;
+  for (const Snapshot& snapshot : std::views::values(*map.snapshots)) {
+    if (snapshot.schedule_id == schedule.id && is_closed(snapshot)) newest = &snapshot;
+  }
+  return newest;
+}
+
+const Schedule& require_schedule(const ClusterMap& map, const std::string& name) {
+  return *map.schedules->find_value(require_success(get_schedule(map, name)).id);
+}
+
+ReplicationPlan plan_replication(MapPointer source_map, MapPointer target_map,
+                                 const Replication& replication) {
+  ReplicationPlan plan{.source_map = std::move(source_map), .target_map = std::move(target_map)};
+  ReplicationPlanner(plan, replication).complete_plan();
+  return plan;
+}
+
+}  // namespace symblock

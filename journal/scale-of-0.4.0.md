@@ -6,8 +6,10 @@ One machine cannot answer these: 256 nodes need more than its cores when idle, s
 
 1. Do 128 controllers with default settings serve 2.5 million ops/s, within 1.25 of balance and without a false eviction?
 2. Do they keep serving when a quarter of the machines lose power with 60 GB dirty: a stall of at most 2 s, and redundant in 30 s?
+3. Do they serve `vireo-databases`, whose hosts flush every volume once a second, through the power loss of one machine?
 
-Both answers are no. [Scaling](../docs/scaling.md) has the method and the figures. Every row below is one run.
+The first series answered the first two with no, and had no flushes. Its last corrections ran only with 32 controllers, where the log is
+2.4 shares and not 9.6, so a second series asks all three of 128 controllers again. [Scaling](../docs/scaling.md) has the method and the figures. Every row below is one run.
 
 ## One machine
 

@@ -13,6 +13,7 @@ from scale_check.scenarios import Scenario
 
 CONTROLLER_PORT = 7000
 POOL_PORT = 7300
+METRICS_PORT_OFFSET = 290  # From a node's control port.
 ETCD_CLIENT_PORT = 7600
 ETCD_PEER_PORT = 7601
 SLICES_PER_CONTROLLER = 32
@@ -83,10 +84,12 @@ def write_cluster_files(directory: Path, scenario: Scenario, topology: Topology,
         text += format_table(
             "[[controller]]", name=f"c{index}", address=address, port=CONTROLLER_PORT,
             failure_domain=domain, shards=1, data_dir=f"c{index}", cache_size=scenario.cache_size,
-            cache_path=str(keys.get_cache_path(index)))
+            cache_path=str(keys.get_cache_path(index)),
+            metrics_listen=f"{address}:{CONTROLLER_PORT + METRICS_PORT_OFFSET}")
         text += format_table(
             "[[pool]]", name=f"p{index}", address=address, port=POOL_PORT, failure_domain=domain,
-            shards=1, data_dir=f"p{index}", capacity=scenario.pool_capacity)
+            shards=1, data_dir=f"p{index}", capacity=scenario.pool_capacity,
+            metrics_listen=f"{address}:{POOL_PORT + METRICS_PORT_OFFSET}")
     write_private_file(directory / "cluster.toml", text)
     write_private_file(directory / "cluster.key",
                        format_table(cluster_id=keys.cluster_id, key=keys.cluster_key))

@@ -198,8 +198,8 @@ class Machine:
         history_path = self.data_directory / "history"
         with open(self.output_directory / "bench.log", "w") as log:
             bench = subprocess.run(
-                [find_binary(), "bench", "--workload=vireo", "--part", str(part_index),
-                 str(self.scenario.host_count), f"--start-time={start_time}", "--log-volume=log",
+                [find_binary(), "bench", *self.scenario.workload_options.split(), "--part",
+                 str(part_index), str(self.scenario.host_count), f"--start-time={start_time}",
                  f"--duration={self.scenario.duration_seconds}", "--threads=1", "--warmup=0",
                  "--history", history_path, "--read-back", "--json", "--progress=json",
                  *self.scenario.bench_options.split()],

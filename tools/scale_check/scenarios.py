@@ -10,6 +10,7 @@ class Scenario:
     bench_options: str
     prefill_seconds: int
     duration_seconds: int
+    workload_options: str = "--workload=vireo --log-volume=log"
     cache_size: str = "2G"
     pool_capacity: str = "44G"
     destage_age: str = "30s"
@@ -36,6 +37,14 @@ SCENARIOS = {
         storage_count=128, host_count=125, prefill_seconds=75, duration_seconds=75,
         bench_options="--rate 320000 --volumes 125 --set data_size=126G",
         cache_size="5G", destage_age="1h", domain_count=4, power_loss_second=32),
+    "databases-32": Scenario(
+        storage_count=32, host_count=32, prefill_seconds=20, duration_seconds=40,
+        workload_options="--workload=vireo-databases",
+        bench_options="--rate 80000 --set data_size=1G", power_loss_second=25),
+    "databases-128": Scenario(
+        storage_count=128, host_count=125, prefill_seconds=20, duration_seconds=40,
+        workload_options="--workload=vireo-databases",
+        bench_options="--rate 320000 --set data_size=4G", power_loss_second=25),
     # Checks the tool and the setup. It fits on one machine, with loopback addresses.
     "smoke": Scenario(
         storage_count=4, host_count=2, prefill_seconds=5, duration_seconds=12,

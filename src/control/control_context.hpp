@@ -70,6 +70,9 @@ class ControlContext {
   std::set<NodeId> slow_nodes;  // Written by the planner's SlowNodeMonitor.
   // The current silence that evicts a mirror for which a shard waits. Written by PeerMonitor.
   Duration pause_timeout{};
+  // A mirror latency that many controllers have recently seen. The planner's SlowNodeMonitor
+  // computes it, and its requests for load reports distribute it.
+  Duration common_peak_latency{};
   Counter damaged_frame_count;
   Messenger messenger;
   MapProposer proposer;

@@ -151,6 +151,7 @@ void MetricsCollector::collect_metrics(const std::vector<NodeId>& nodes, Callbac
                                        MetricsRequest request, Duration max_wait) {
   request.round_id = next_round_id_++;
   request.is_proposer_stalled = context_.proposer.is_stalled();
+  request.common_peak_latency_nanoseconds = context_.common_peak_latency.count();
   Round& round = rounds_[request.round_id];
   round.deadline =
       context_.get_running_time() + std::min(context_.options.failure_timeout / 2, max_wait);
@@ -168,6 +169,8 @@ void MetricsCollector::collect_metrics(const std::vector<NodeId>& nodes, Callbac
 void MetricsCollector::handle_request(Channel& channel, const MetricsRequest& request) {
   if (request.load_query && !request.load_query->is_from_standby) {
     context_.record_planner_state(request.is_proposer_stalled);
+    context_.common_peak_latency = std::clamp(Duration(request.common_peak_latency_nanoseconds),
+                                              Duration(), context_.options.failure_timeout);
   }
   send_encoded(channel, MessageType::kMetricsReply,
                MetricsReply{request.round_id, build_reply(request)});

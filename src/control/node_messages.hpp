@@ -83,6 +83,7 @@ struct MetricsRequest {
   uint32_t max_open_volume_count = 0;  // The size of the page that follows last_open_volume.
   OpenVolumeKey last_open_volume;
   bool needs_revoked_writes = false;
+  int64_t common_peak_latency_nanoseconds = 0;  // See ControlContext::common_peak_latency.
 };
 
 // The round_id of a reply that a flooded controller sends to the planner without a request.

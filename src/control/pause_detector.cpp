@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "control/node_selection.hpp"
+#include "map/drain_transitions.hpp"
 #include "map/move_transitions.hpp"
 
 namespace symblock {
@@ -15,6 +16,18 @@ constexpr int kPeakPeriod = 5;  // In failure timeouts.
 constexpr int kReportLifetimeTickCount = 3;
 
 }  // namespace
+
+std::optional<Duration> find_peak_mirror_latency(const ClusterMap& map,
+                                                 const LinkLatencies& latencies) {
+  std::optional<Duration> peak;
+  for (const auto& [key, summary] : latencies) {
+    const auto [kind, node] = key;
+    if (kind != LinkRequestKind::kMirror || is_drained_as_slow(map.find_node(node))) continue;
+    peak = std::max(peak.value_or(Duration()),
+                    duration_cast<Duration>(std::chrono::duration<double>(summary.max_seconds)));
+  }
+  return peak;
+}
 
 PauseDetector::PauseDetector(const ControlOptions& options, const UnansweredTimes& unanswered_times)
     : options_(options),
@@ -58,7 +71,7 @@ void PauseDetector::record_reply(NodeId sender, std::span<const NodeId> silent_n
 Duration PauseDetector::get_timeout() const {
   if (!options_.is_timeout_adaptive) return Duration::max();
   return std::max(options_.failure_timeout / kMinTimeoutDivisor,
-                  kPeakLatencyFactor * latency_.get_peak());
+                  kPeakLatencyFactor * std::max(latency_.get_peak(), common_peak_latency_));
 }
 
 Duration PauseDetector::get_silence(NodeId node) const {

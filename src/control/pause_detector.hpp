@@ -3,17 +3,23 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <span>
 #include <vector>
 
 #include "control/failure_detector.hpp"
 #include "control/peak_delay.hpp"
+#include "shard/link_latency.hpp"
 
 namespace symblock {
 
 // When the oldest heartbeat that each node has not answered was sent.
 using UnansweredTimes = std::map<NodeId, Timestamp>;
+
+// Returns the longest request to a mirror in `latencies`, except to those that are drained as slow.
+std::optional<Duration> find_peak_mirror_latency(const ClusterMap& map,
+                                                 const LinkLatencies& latencies);
 
 class PauseDetector {
  public:
@@ -23,6 +29,7 @@ class PauseDetector {
   void set_time(Timestamp running_time);
   // A shard's request to a mirror was answered after `latency`.
   void record_latency(Duration latency) { latency_.record_delay(latency, now_); }
+  void set_common_peak_latency(Duration latency) { common_peak_latency_ = latency; }
   // A shard has had no reply from the controller `node` for `duration`.
   void record_wait(const ClusterMap& map, NodeId node, Duration duration);
   void record_reply(NodeId sender, std::span<const NodeId> silent_nodes);
@@ -50,6 +57,7 @@ class PauseDetector {
   const UnansweredTimes& unanswered_times_;
   Timestamp now_{};
   PeakDelay latency_;
+  Duration common_peak_latency_{};
   std::map<NodeId, Wait> waits_;
 };
 

@@ -8,7 +8,6 @@
 
 #include "base/test_hooks.hpp"
 #include "control/node_selection.hpp"
-#include "map/drain_transitions.hpp"
 #include "map/node_transitions.hpp"
 
 namespace symblock {
@@ -36,6 +35,7 @@ PeerMonitor::PeerMonitor(ControlContext& context, MapMaintainer& maintainer,
 void PeerMonitor::handle_tick() {
   detector_.set_time(context_.get_running_time());
   pause_detector_.set_time(context_.get_running_time());
+  pause_detector_.set_common_peak_latency(context_.common_peak_latency);
   context_.pause_timeout = std::min(pause_detector_.get_timeout(), detector_.get_timeout());
   detector_.set_exhausted(!context_.hooks.get_resource_shortage().empty() &&
                           is_rule_enabled("control.blame_exhausted_node"));
@@ -75,13 +75,8 @@ void PeerMonitor::report_wait(NodeId node, Duration duration) {
 }
 
 void PeerMonitor::record_latencies(const LinkLatencies& latencies) {
-  for (const auto& [key, summary] : latencies) {
-    const auto [kind, node] = key;
-    if (kind == LinkRequestKind::kMirror &&
-        !is_drained_as_slow(context_.get_map()->find_node(node))) {
-      pause_detector_.record_latency(
-          duration_cast<Duration>(std::chrono::duration<double>(summary.max_seconds)));
-    }
+  if (const auto latency = find_peak_mirror_latency(*context_.get_map(), latencies)) {
+    pause_detector_.record_latency(*latency);
   }
 }
 

@@ -6,6 +6,7 @@
 #include <cerrno>
 
 #include "base/test_hooks.hpp"
+#include "control/pause_detector.hpp"
 #include "map/drain_transitions.hpp"
 #include "map/failure_domains.hpp"
 
@@ -20,6 +21,10 @@ constexpr int kContendedResumeDivisor = 16;
 constexpr size_t kMaxRecoveredWindowCount = 1;
 // Of the remaining pool nodes after a drain.
 constexpr double kMaxPoolUtilization = 0.7;
+// The common peak latency is the highest that this many controllers have reached. One noisy machine
+// raises only its own peak and those of its partners.
+constexpr size_t kCommonPeakControllerCount = 9;
+constexpr int kCommonPeakPeriod = 60;  // In failure timeouts.
 
 // Operations for a controller, and bytes for a pool node.
 uint64_t get_work(const ShardMetrics& shard) {
@@ -33,8 +38,15 @@ uint64_t get_work(const ShardMetrics& shard) {
 void SlowNodeMonitor::handle_report(NodeId sender, const LatencyReport& report) {
   if (!detector_) return;
   detector_->record_report(sender, report);
-  nodes_[sender].used_bytes = report.used_bytes;
-  nodes_[sender].capacity_bytes = report.capacity_bytes;
+  NodeState& state = nodes_[sender];
+  state.used_bytes = report.used_bytes;
+  state.capacity_bytes = report.capacity_bytes;
+  if (const auto latency = find_peak_mirror_latency(*context_.get_map(), report.latencies)) {
+    const Duration timeout = context_.options.failure_timeout;
+    if (!state.mirror_latency)
+      state.mirror_latency.emplace(kCommonPeakPeriod * timeout, Duration());
+    state.mirror_latency->record_delay(*latency, context_.get_running_time());
+  }
 }
 
 // Windows do not count running time, because the planner may be the node that pauses.
@@ -52,6 +64,7 @@ void SlowNodeMonitor::handle_tick() {
   } else if (now - window_start_time_ >= options.window) {
     window_start_time_ = now;
     finish_window(*detector_);
+    context_.common_peak_latency = compute_common_peak_latency();
   }
 }
 
@@ -126,6 +139,20 @@ void SlowNodeMonitor::finish_window(SlowNodeDetector& detector) {
           "control.slow_resume", fmt::format("resuming {}, which is no longer slow", node.name));
     }
   }
+}
+
+// A controller's own few mirrors underestimate the pauses that occur somewhere in a large cluster.
+Duration SlowNodeMonitor::compute_common_peak_latency() const {
+  std::vector<Duration> peaks;
+  for (const auto& [id, state] : nodes_) {
+    if (state.mirror_latency) peaks.push_back(state.mirror_latency->get_peak());
+  }
+  if (peaks.size() < kCommonPeakControllerCount || !is_rule_enabled("control.share_peak_latency")) {
+    return {};
+  }
+  const auto peak = peaks.begin() + kCommonPeakControllerCount - 1;
+  std::ranges::nth_element(peaks, peak, std::greater());
+  return *peak;
 }
 
 Duration SlowNodeMonitor::get_resume_delay(const Node& node) const {

@@ -1,10 +1,13 @@
 // Sends the shards' request latencies to the planner, which drains and resumes slow nodes.
+// The planner also derives the lower bound of every controller's pause timeout from them.
 #pragma once
 
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "control/control_context.hpp"
+#include "control/peak_delay.hpp"
 #include "control/slow_node_detector.hpp"
 
 namespace symblock {
@@ -24,6 +27,7 @@ class SlowNodeMonitor {
     Timestamp last_drain_time{};  // The last time at which it was seen draining, or first seen.
     uint64_t used_bytes = 0;
     uint64_t capacity_bytes = 0;
+    std::optional<PeakDelay> mirror_latency;  // Of the node's own requests.
   };
 
   // Of the shards' counters.
@@ -39,6 +43,7 @@ class SlowNodeMonitor {
   void send_report();
   void add_busy_times(LatencyReport& report);
   void finish_window(SlowNodeDetector& detector);
+  [[nodiscard]] Duration compute_common_peak_latency() const;
   [[nodiscard]] Duration get_resume_delay(const Node& node) const;
   [[nodiscard]] bool has_space_to_drain(const Node& node) const;
   void propose_drain(const Node& node, std::string_view evidence);

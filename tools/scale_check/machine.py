@@ -200,7 +200,7 @@ class Machine:
             bench = subprocess.run(
                 [find_binary(), "bench", *self.scenario.workload_options.split(), "--part",
                  str(part_index), str(self.scenario.host_count), f"--start-time={start_time}",
-                 f"--duration={self.scenario.duration_seconds}", "--threads=1", "--warmup=0",
+                 f"--duration={self.scenario.duration_seconds}", "--threads=2", "--warmup=0",
                  "--history", history_path, "--read-back", "--json", "--progress=json",
                  *self.scenario.bench_options.split()],
                 env=self.environment, stdout=subprocess.PIPE, stderr=log, text=True,

@@ -1,4 +1,5 @@
 // Slow and paused nodes under load, with the product's default timeouts.
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "map/drain_transitions.hpp"
@@ -195,6 +196,39 @@ TEST(SlowNode, PausedControllerIsEvictedWithin100Milliseconds) {
                       "the eviction of the paused controller alone");
     node.get_process().set_paused(false);
   });
+}
+
+// Pauses `noisy_count` of 16 controllers once for 50 ms, and another one much later for 120 ms.
+std::string run_with_rare_pauses(size_t noisy_count, std::string_view disabled_rule = {}) {
+  ClusterOptions options = make_default_timeout_options();
+  options.controller_count = 16;
+  options.has_shared_maps = true;
+  options.control.base_slice_count = 128;
+  const auto script = [noisy_count](Scenario& scenario) {
+    const MapPointer map = scenario.get_map();
+    const std::vector<const Node*> nodes = map->list_up_nodes(NodeRole::kController);
+    for (size_t index = 1; index <= noisy_count; ++index) {
+      pause_repeatedly(scenario, scenario.get_node(nodes[index]->name), 50ms, 100ms, 1);
+    }
+    write_for(scenario, 6s);  // Each controller's own peak latency expires.
+    SimulatedNode& node = scenario.get_node(nodes.back()->name);
+    node.get_process().set_paused(true);
+    const auto has_verdict = [&] { return count_verdicts(scenario) != 0; };
+    if (write_until(scenario, has_verdict, 120ms)) throw SimulationFailure("an early eviction");
+    Scenario::require(write_until(scenario, has_verdict, 180ms), "an eviction within 300 ms");
+    node.get_process().set_paused(false);
+  };
+  return run_script(add_warmup(script), options, 1, disabled_rule);
+}
+
+TEST(SlowNode, PausesOfManyControllersLengthenEveryPauseTimeout) {
+  EXPECT_EQ(run_with_rare_pauses(8), "");
+  EXPECT_THAT(run_with_rare_pauses(8, "control.share_peak_latency"),
+              testing::HasSubstr("an early eviction"));
+}
+
+TEST(SlowNode, PauseOfOneControllerLengthensNoPauseTimeoutForLong) {
+  EXPECT_THAT(run_with_rare_pauses(1), testing::HasSubstr("an early eviction"));
 }
 
 TEST(SlowNode, CutOffMachineIsEvictedWithItsPoolNodeAndEvictsNoOther) {

@@ -74,3 +74,5 @@ took 50 ms with its shard half busy, which makes about 2.1 million the most for 
 - The balancer copies up to 3 GB/s of large slices after the log's start, and never stops moving slices at saturation.
 - Admin requests do not back off. 125 load generators that start together cause up to 1,900 appends per second for 4 s.
 - No run on separate machines had flushes. The one that was planned did not start.
+
+Two questions for 32 controllers: does another choice between datagrams and TCP raise the rate, and do sole writers relieve a load with flushes?

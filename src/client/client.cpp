@@ -86,7 +86,11 @@ class Client::Implementation final : private RouterHandler,
     router_.dispatch(operation);
   }
 
-  void handle_map(const ClusterMap& map) override { limiter_.handle_map(map); }
+  void handle_map(const ClusterMap& map) override {
+    limiter_.handle_map(map);
+    flush_tracker_.set_controller_count(
+        std::ranges::count(std::views::values(*map.nodes), NodeRole::kController, &Node::role));
+  }
 
   // A write that spans slices completes even after a loss is accepted and its host has an error.
   bool may_have_write_before_recovery(const BlockRequest& request) {

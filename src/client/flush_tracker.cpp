@@ -10,8 +10,14 @@ namespace {
 // A grant costs a message to every shard and a map version, which is more than rarer flushes
 // would save (journal/database-workload.md).
 constexpr Duration kMaxMeanFlushInterval = std::chrono::milliseconds(125);
+constexpr size_t kControllersPerFlushWeight = 8;
 
 }  // namespace
+
+void FlushTracker::set_controller_count(size_t controller_count) {
+  if (!is_rule_enabled("client.weigh_flushes_by_cluster_size")) return;
+  flush_weight_ = std::max<uint32_t>(1, controller_count / kControllersPerFlushWeight);
+}
 
 void FlushTracker::add_extents(VolumeState& volume, uint64_t offset, uint32_t length) {
   ++write_number_;
@@ -48,8 +54,9 @@ FlushScope FlushTracker::start_flush(VolumeId volume_id, Timestamp time, bool is
     volume.interval_flush_count = 0;
     volume.has_interval_candidate = false;
   }
-  ++volume.interval_flush_count;
-  if (++volume.flush_count <= full_flush_count_ || is_full || volume.unlisted_write_number)
+  volume.interval_flush_count += flush_weight_;
+  volume.flush_count += flush_weight_;
+  if (volume.flush_count <= full_flush_count_ || is_full || volume.unlisted_write_number)
     return scope;
   const bool is_candidate =
       !volume.extents.empty() &&

@@ -30,6 +30,8 @@ class FlushTracker {
   FlushTracker(uint32_t full_flush_count, Duration candidate_interval)
       : full_flush_count_(full_flush_count), candidate_interval_(candidate_interval) {}
 
+  // A full flush asks every controller, so in a large cluster it counts as several.
+  void set_controller_count(size_t controller_count);
   // Call it when a write or a trim ends, with any result.
   void record_write(VolumeId volume_id, uint64_t offset, uint32_t length) {
     if (const auto entry = volumes_.find(volume_id); entry != volumes_.end()) {
@@ -61,6 +63,7 @@ class FlushTracker {
 
   const uint32_t full_flush_count_;
   const Duration candidate_interval_;
+  uint32_t flush_weight_ = 1;
   uint64_t write_number_ = 0;
   tsl::robin_map<VolumeId, VolumeState, IntegerHash> volumes_;  // Those that have had a flush.
 };

@@ -100,12 +100,15 @@ class Machine:
         states = [node["state"] for node in status["controllers"] + status["pool_nodes"]]
         return states.count("up") == 2 * self.scenario.storage_count
 
+    def find_start_time(self) -> int | None:
+        """Ignores a start time that has passed: the previous run's cluster may still answer."""
+        start_times = (int(volume["name"].removeprefix(START_VOLUME_PREFIX))
+                       for volume in self.try_query("volume", "list") or []
+                       if volume["name"].startswith(START_VOLUME_PREFIX))
+        return next((start_time for start_time in start_times if start_time > time.time()), None)
+
     def wait_for_start_time(self) -> int:
-        names = poll_until(lambda: [volume["name"]
-                                    for volume in self.try_query("volume", "list") or []
-                                    if volume["name"].startswith(START_VOLUME_PREFIX)],
-                           "the start time from machine 0")
-        return int(names[0].removeprefix(START_VOLUME_PREFIX))
+        return poll_until(self.find_start_time, "the start time from machine 0")
 
     def start_node(self, role: str, name: str, *options: str) -> None:
         with open(self.output_directory / f"{name}.log", "w") as log:

@@ -16,7 +16,7 @@ class Scenario:
     destage_age: str = "30s"
     domain_count: int | None = None  # If None, each storage machine is a failure domain.
     power_loss_second: int | None = None  # Of failure domain 0, in measured time.
-    read_back_seconds: int = 30
+    read_back_seconds: int = 15
 
     def get_domain_index(self, storage_index: int) -> int:
         return storage_index % (self.domain_count or self.storage_count)
@@ -24,25 +24,27 @@ class Scenario:
 
 SCENARIOS = {
     "saturation-32": Scenario(
-        storage_count=32, host_count=16, prefill_seconds=20, duration_seconds=60,
+        storage_count=32, host_count=16, prefill_seconds=15, duration_seconds=60,
         bench_options="--queue-depth 1024 --set data_size=1G"),
     "saturation-128": Scenario(
-        storage_count=128, host_count=64, prefill_seconds=20, duration_seconds=60,
+        storage_count=128, host_count=64, prefill_seconds=15, duration_seconds=60,
         bench_options="--queue-depth 1024 --set data_size=4G"),
     "power-loss-32": Scenario(
         storage_count=32, host_count=16, prefill_seconds=60, duration_seconds=45,
         bench_options="--rate 80000 --volumes 32 --set data_size=32G --set log_fraction=0.075",
-        cache_size="5G", destage_age="1h", domain_count=4, power_loss_second=12),
+        cache_size="5G", destage_age="1h", domain_count=4, power_loss_second=12,
+        read_back_seconds=30),
     "power-loss-128": Scenario(
-        storage_count=128, host_count=64, prefill_seconds=75, duration_seconds=75,
+        storage_count=128, host_count=64, prefill_seconds=60, duration_seconds=70,
         bench_options="--rate 320000 --volumes 128 --set data_size=126G",
-        cache_size="5G", destage_age="1h", domain_count=4, power_loss_second=32),
+        cache_size="5G", destage_age="1h", domain_count=4, power_loss_second=32,
+        read_back_seconds=30),
     "databases-32": Scenario(
-        storage_count=32, host_count=16, prefill_seconds=20, duration_seconds=40,
+        storage_count=32, host_count=16, prefill_seconds=15, duration_seconds=40,
         workload_options="--workload=vireo-databases",
         bench_options="--rate 80000 --set data_size=1G", power_loss_second=25),
     "databases-128": Scenario(
-        storage_count=128, host_count=64, prefill_seconds=20, duration_seconds=40,
+        storage_count=128, host_count=64, prefill_seconds=15, duration_seconds=40,
         workload_options="--workload=vireo-databases",
         bench_options="--rate 320000 --set data_size=4G", power_loss_second=25),
     # Checks the tool and the setup. It fits on one machine, with loopback addresses.

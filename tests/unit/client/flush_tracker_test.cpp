@@ -99,6 +99,17 @@ TEST_F(FlushTrackerTest, InfrequentFlushesAreNeverCandidates) {
   }
 }
 
+TEST_F(FlushTrackerTest, OneFlushPerSecondIsACandidateFrom72Controllers) {
+  finish_first_flushes();
+  write_extent(1);
+  for (const size_t controller_count : {1, 8, 71, 72, 128}) {
+    tracker.set_controller_count(controller_count);
+    time += std::chrono::seconds(1);
+    EXPECT_EQ(load_value<FlushListingHeader>(start_flush().payload.data()).is_candidate != 0,
+              controller_count >= 72);
+  }
+}
+
 TEST_F(FlushTrackerTest, BaseVersionIsThatOfTheFlushThatCoveredTheLastWrite) {
   finish_first_flushes();
   const FlushScope earlier_scope = start_flush();

@@ -27,6 +27,9 @@ install(DIRECTORY ${packaging_directory}/monitoring DESTINATION share/symblock)
 install(DIRECTORY docs/ examples workloads DESTINATION ${documentation_directory})
 install(FILES CHANGELOG.md DESTINATION ${documentation_directory})
 install(FILES LICENSE DESTINATION ${documentation_directory} RENAME copyright)
+# The program contains Chart.js. Minimal container images have no /usr/share/doc.
+install(FILES /usr/share/doc/libjs-chart.js/copyright DESTINATION ${documentation_directory}
+        RENAME copyright-chart.js OPTIONAL)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "The symblock project")

@@ -12,13 +12,18 @@ from harness.api import ApiClient
 from harness.disk import Disk
 from host_agent import run_agent
 from test_api import create_client
-from volume_data import (BLOCK_SIZE, MIB, assert_contents, create_filled_volume,
+from volume_data import (BLOCK_SIZE, LONG_DESTAGE_AGE, MIB, assert_contents, create_filled_volume,
                          detach_after_last_request, open_disk)
 
 WEB_DIRECTORY = Path(__file__).parents[2] / "src" / "http" / "web"
 MARKUP = "<img/src=x/onerror=document.title=1><b>'\"&amp;"
 FIRST_CELLS = "tbody td:first-child"
 ALERT = "dialog [role=alert]"
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(destage_age=LONG_DESTAGE_AGE)
 
 
 @pytest.fixture
@@ -311,7 +316,7 @@ def test_markup_stays_text(cluster, client, browser):
     browser.open_page("constructor/%", "No such page")
 
 
-def test_an_unreachable_cluster_is_not_shown_as_healthy(cluster, client, browser):
+def test_console_shows_outages_and_a_loss(cluster, client, browser):
     def check_outage():
         browser.wait_for_text("#failure", "The cluster is unreachable")
         assert browser.get_texts("#health .badge") == ["unreachable"]
@@ -326,6 +331,14 @@ def test_an_unreachable_cluster_is_not_shown_as_healthy(cluster, client, browser
     check_outage()
     cluster.start_node("api")
     browser.wait_for_texts("#health .badge", ["ok"])
-    cluster.kill_nodes(*cluster.get_node_names("controller"))
+    create_filled_volume(cluster, "disk", MIB)
+    controller_names = cluster.get_node_names("controller")
+    cluster.destroy_nodes(*controller_names)
     browser.wait_for_text("#failure", "controller has")
     check_outage()
+    for name in controller_names:
+        cluster.start_node(name)
+    browser.wait_for_text(".summary", "Data is lost")
+    browser.wait_for_text("#risks code", "symblock recover")
+    browser.open_page("volumes", "Volumes")
+    browser.wait_for_texts("td .badge", ["lost data"])

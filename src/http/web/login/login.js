@@ -9,6 +9,7 @@ function showForm(errorText) {
   page.hidden = false;
   form.querySelector("[role=alert]").textContent = errorText;
   form.querySelector("button").disabled = false;
+  form.token.value = getToken() ?? "";
   form.token.focus();
 }
 

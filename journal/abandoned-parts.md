@@ -3,7 +3,7 @@
 **Found by** following a lead from reading: a refused write across slices keeps its intent ID when its host repeats it, so an
 old unlock might release the new attempt's lock.
 
-**The lead.** A coordinator starts the next attempt only after every unlock is answered. An unanswered one remains only if the epoch has changed,
+**The clue.** A coordinator starts the next attempt only after every unlock is answered. An unanswered one remains only if the epoch has changed,
 which changes the ID; if the connection has broken, and the participant drops an older connection's requests; or if the coordinator's home
 has restarted within its epoch, after its mirror's connection broke. In the last case the old unlock and the new one share a connection.
 

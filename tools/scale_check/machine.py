@@ -108,7 +108,7 @@ class Machine:
         return next((start_time for start_time in start_times if start_time > time.time()), None)
 
     def wait_for_start_time(self) -> int:
-        return poll_until(self.find_start_time, "the start time from machine 0")
+        return int(poll_until(self.find_start_time, "the start time from machine 0"))
 
     def start_node(self, role: str, name: str, *options: str) -> None:
         with open(self.output_directory / f"{name}.log", "w") as log:

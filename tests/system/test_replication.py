@@ -24,8 +24,8 @@ from volume_data import (BLOCK_SIZE, LONG_DESTAGE_AGE, MIB, assert_contents, cre
 PAGE_PATH = Path(__file__).parents[2] / "docs" / "replication.md"
 SMALL_CLUSTER = {"controllers": 2, "pool_nodes": 2}
 COUNTER_FORMAT = "<Q"
-# A copy of 16 MiB at this rate outlasts any test.
-SLOW_BANDWIDTH = "64K"
+# A copy of 16 MiB then takes a minute.
+SLOW_BANDWIDTH = "256K"
 
 
 class Link:
@@ -77,14 +77,14 @@ class Link:
     @contextlib.contextmanager
     def run_slow_round(self, volume_name, *options):
         """Yields once the replicator has written to the volume, and cannot finish."""
-        def get_stored_bytes():
-            volume = self.target.run_query("volume", "show", volume_name)
-            return (volume["used_bytes"] or 0) + (volume["snapshot_bytes"] or 0)
+        def count_records():
+            return sum(sum(list_values(self.target, name, role="controller"))
+                       for name in ("mirrored_records_total", "write_through_records_total"))
 
         set_bandwidth(self.target, volume_name, SLOW_BANDWIDTH)
-        stored_bytes = get_stored_bytes()
+        record_count = count_records()
         with self.run_replicator(*options) as process:
-            wait_until(lambda: get_stored_bytes() > stored_bytes, "the first write of the round")
+            wait_until(lambda: count_records() > record_count, "the first write of the round")
             yield process
         set_bandwidth(self.target, volume_name, 0)
 
@@ -172,6 +172,8 @@ def test_failover_and_failback_under_load_and_through_crashes(start_cluster, scr
     def wait_for_round():
         previous = get_failover_snapshot(standby, "data")
         wait_until(lambda: get_failover_snapshot(standby, "data") != previous, "a round")
+        name = get_failover_snapshot(standby, "data").partition("@")[2]
+        main.run_command("snapshot", "hold", f"data@{name}", f"log@{name}")
 
     with run_dependent_writes(main):
         for cluster, victim_name in ((main, "controller-1"), (standby, "controller-2")):
@@ -197,8 +199,8 @@ def test_failover_and_failback_under_load_and_through_crashes(start_cluster, scr
         pass
     main.run_command("schedule", "set", "hourly", "--every", "1h")
 
-    snapshot_names = [name for name in list_snapshot_names(standby, "data") if "hourly" in name]
-    assert len(snapshot_names) >= 7
+    snapshot_names = {*list_snapshot_names(standby, "data")} & {*list_snapshot_names(main, "data")}
+    assert len(snapshot_names) >= 6
     for snapshot_name in snapshot_names:
         counters = []
         for name in (f"log@{snapshot_name}", f"data@{snapshot_name}"):
@@ -373,6 +375,9 @@ def test_guards_protect_the_target(library, link):
                       ["snapshot", "create", "disk@own"], ["snapshot", "delete", "disk@first"]):
         assert target.get_error(*arguments)["code"] == "in_use"
     assert target.get_status()["health"] == "ok"
+    host_path = target.create_host("web", "disk")
+    target.run_command("volume", "clone", "disk@first", "rehearsal")
+    assert_contents(target, "rehearsal", read_export(source, "disk@first"))
     source.run_command("schedule", "create", "other", "disk", "--every", "1h", "--keep", 1)
     error = source.get_error("replicate", "other", *link.arguments[2:], "--once")
     assert "already replicates" in error["message"]
@@ -390,6 +395,9 @@ def test_guards_protect_the_target(library, link):
     link.assert_copies("second")
 
     target.run_command("volume", "rollback", "disk@second", "--accept-data-loss")
+    host = Host(library, host_path)
+    assert host.read(0, MIB) == read_export(source, "disk@second")
+    host.close()
     target.run_command("volume", "resize", "disk", "--size", 2 * MIB)
     data = overwrite_volume(target, "disk")
     link.create_snapshot("third")
@@ -431,6 +439,19 @@ def test_held_snapshots_outlast_their_retention_and_the_lag_is_reported(link):
     wait_until(lambda: name not in list_snapshot_names(source, "disk"), "the expiration")
 
 
+def test_the_replicator_repeats_a_failed_round(link):
+    create_filled_volume(link.source, "disk", MIB)
+    link.target.create_volume("disk", MIB)
+    link.create_schedule("disk")
+    with link.run_replicator() as process:
+        assert re.search("rename or delete it; the next attempt", process.stderr.readline())
+        link.target.run_command("volume", "delete", "disk")
+        line = next(line for line in process.stderr if "warning" not in line)
+        link.assert_copies(re.match(r"the target has (\S+): copied 1", line)[1])
+        link.source.run_command("schedule", "delete", "hourly")
+        assert process.wait(120) == 1
+
+
 def destroy_and_restart_nodes(cluster, role):
     names = cluster.get_node_names(role)
     cluster.destroy_nodes(*names)
@@ -448,14 +469,16 @@ def test_the_target_loses_its_caches_and_fills_up(start_cluster):
     link.send_snapshot("first")
     overwrite_volume(link.source, "disk")
     link.create_snapshot("second")
-    with link.run_slow_round("disk", "--once", "--snapshot", "second") as process:
-        wait_until(lambda: target.run_query("volume", "show", "disk")["dirty_mark"] == "set",
-                   "the dirty mark")
-        destroy_and_restart_nodes(target, "controller")
-        target.run_command("recover", "disk", "--accept-data-loss")
-        set_bandwidth(target, "disk", 0)
-        assert process.wait(120) == 1
-    assert_contents(target, "disk@first", first_data)
+    for accepts_loss in (True, False):
+        with link.run_slow_round("disk", "--once", "--snapshot", "second") as process:
+            wait_until(lambda: any(list_values(target, "dirty_bytes")), "a cached write")
+            destroy_and_restart_nodes(target, "controller")
+            if accepts_loss:
+                target.run_command("recover", "disk", "--accept-data-loss")
+            set_bandwidth(target, "disk", 0)
+            assert process.wait(120) == 1
+        assert_contents(target, "disk@first", first_data)
+        target.wait_for_health("ok" if accepts_loss else "offline")
     link.run_round("--snapshot", "second")
     link.assert_copies("second")
 

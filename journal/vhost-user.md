@@ -84,10 +84,36 @@ The first version detected a migration without the source's agent by the ring's 
 | Refuse every ring with requests and a new table | QEMU resumes the guest without waiting for the agent, so a normal migration could be refused. |
 | Empty the ring at a stop, mark that in the ring, and refuse requests with a new table and without the mark | Chosen. It needs no event index. |
 
-The mark stays while no agent starts the ring, which leaves [one case](../docs/known-issues.md#a-migration-without-an-agent) open.
+The mark stays while no agent starts the ring, which left [further cases](#a-source-that-returns).
 
 The same test found that the guest test's comparison of memory caught a missing dirty log in only 3 of 8 runs: each new `dd` dirtied its buffer itself. A rate limit now keeps one `dd` running throughout the migration.
 One run also failed because that reader was still running at the power-off.
 Without symblock, it confirmed QEMU's bug: 7 of 8 migrations differed with the aligned size, and 0 of 8 with the unaligned one.
 
 The history had recorded a repeated write's first attempt as unanswered, which allows it to take effect at any later time, and so hid the very loss that the check is for. That attempt now ends with the acknowledgement of its repetition.
+
+## A source that returns
+
+QEMU's `vhost_user_blk_connect` starts the queues whenever the driver has set the device up, whether the guest runs or not. So any QEMU that has lost its agent may later present writes that its guest has finished elsewhere.
+A scripted front end replaced a later write in each of four ways. The guest adds a write without an agent, and migrates, after it has:
+
+| | Why the mark in the ring did not help |
+|---|---|
+| Resumed, or arrived | Both copies of the ring have the mark. |
+| Reset its device | No agent has started either copy. |
+| Lost its agent while it ran | The destination is refused, but its guest is then restarted before the source ends. |
+
+The destination sees what it sees after a normal migration, so only the source can be refused.
+
+| Option | Verdict |
+|---|---|
+| Refuse a marked or new ring with writes at a reconnection | It needs no cluster, but leaves the last case. |
+| Refuse if any attachment is newer than the queue's last run | A destination attaches when QEMU starts, long before the source's last run. Two guests of a shared volume would also refuse each other after their agent's restart. |
+| Put a generation number into the ring, which migrates | The used ring has no free field except the 16 bits of the event index. |
+| Record each QEMU process's first write in the map, and what each queue has seen in its table | Chosen. A reconnection records nothing, and a guest that was seen while the queue ran is no successor. |
+
+A source that passes the check may still be slower than its destination. So each probe repeats the check, and a challenge carries the destination's map version, as for [pinned names](../docs/nbd.md#pinned-names).
+
+Only a reconnection inherits requests. A connection on which QEMU has read the configuration or stopped a queue starts its queues only for a running guest, so normal migrations, pauses and resets are never refused.
+
+The cost is one map version before a QEMU process's first write, and [refusals of guests](../docs/vhost-user.md#refused-guests) that cannot be told from a source. Writes of NBD or library clients refuse nothing: the guest's write is concurrent with them.

@@ -109,6 +109,23 @@ bool AttachedVolume::prepare_write() {
       session_.attachments.record_first_write(attachment_id_);
     }
   }
+  return is_first_write_recorded();
+}
+
+bool AttachedVolume::record_guest() {
+  if (!std::exchange(has_prepared_write_, true)) {
+    session_.attachments.record_first_write(attachment_id_);
+  }
+  return is_first_write_recorded();
+}
+
+NewestGuest AttachedVolume::get_newest_guest() const {
+  const MapPointer map = session_.context.store.get_map();
+  const Volume* volume = map->find_volume(target_.volume.id);
+  return volume != nullptr ? volume->newest_guest : NewestGuest();
+}
+
+bool AttachedVolume::is_first_write_recorded() {
   if (session_.attachments.is_pending(attachment_id_)) return false;
   // The write takes that version to its home, whose challenge takes it to an older connection.
   if (write_version_ == 0) write_version_ = session_.context.store.get_map()->version;

@@ -62,6 +62,10 @@ class AttachedVolume final : private CompletionHandler {
   // Call it before each write or trim, and hold that back while it returns false. The first one by
   // a pinned name waits until the map has superseded the name's older connections.
   bool prepare_write();
+  // Makes the attachment its volume's newest guest. Repeat the call until it returns true.
+  bool record_guest();
+  [[nodiscard]] NewestGuest get_newest_guest() const;
+  [[nodiscard]] AttachmentId get_attachment_id() const { return attachment_id_; }
 
   // For a client that waits for all its requests in order to stop.
   void release_throttled_requests() { session_.client.release_throttled_requests(*writer_); }
@@ -80,6 +84,8 @@ class AttachedVolume final : private CompletionHandler {
   [[nodiscard]] bool awaits_durability() const;
   void request_durability();
   [[nodiscard]] Result<void> check_name(const ClusterMap& map, const Attachment* attachment) const;
+  // Whether the map has the record of the first write, and the client has that map.
+  bool is_first_write_recorded();
   // Whether a newer connection with the same pinned name has begun to write. This one's writes then
   // fail, and it must confirm no challenge.
   [[nodiscard]] bool is_superseded() const;
@@ -93,7 +99,7 @@ class AttachedVolume final : private CompletionHandler {
   const bool is_pinned_;
   bool has_prepared_write_ = false;
   bool has_disconnect_request_ = false;
-  MapVersion write_version_ = 0;  // If not 0, its older connections are superseded in this version.
+  MapVersion write_version_ = 0;  // If not 0, this version has the record of the first write.
   const Timestamp ping_deadline_;
   // An error if the snapshot's flush was refused. The request's callback shares it.
   const std::shared_ptr<Result<void>> flush_result_ = std::make_shared<Result<void>>();

@@ -14,7 +14,8 @@ class AttachmentRecorder {
 
   // Assigns the attachment its ID, and returns that.
   AttachmentId record_open(Attachment attachment);
-  // The attachment has a pinned name, and supersedes that name's older ones.
+  // With a pinned name, it supersedes that name's older attachments. Otherwise it becomes the
+  // volume's newest guest.
   void record_first_write(AttachmentId id);
   // Once this is false, the store's map has the outcome of the two calls above.
   [[nodiscard]] bool is_pending(AttachmentId id) const { return pending_ids_.contains(id); }

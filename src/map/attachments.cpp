@@ -122,6 +122,16 @@ void supersede_older_writers(MapEditor& editor, const Attachment& writer) {
   for (const Attachment& attachment : superseded) editor.put_attachment(attachment);
 }
 
+void record_newest_guest(MapEditor& editor, const Attachment& writer) {
+  const Volume* found = editor.get_map().find_live_volume(writer.volume_id);
+  if (found == nullptr || !writer.is_writable || found->newest_guest.attachment_id == writer.id) {
+    return;
+  }
+  Volume volume = *found;
+  volume.newest_guest = {writer.id, editor.get_map().version, volume.newest_guest.version};
+  editor.put_volume(volume);
+}
+
 // Whether the client may repeat a write from before `host` last lacked write access: before its
 // grant, its key or its last fence. Another writer may have written since.
 bool is_opened_before_access(const Attachment& attachment, const Host* host) {
@@ -277,7 +287,12 @@ Result<void> update_attachments(MapEditor& editor, SessionId session_id,
     return attachment != nullptr && attachment->session_id == session_id;
   };
   for (const AttachmentId id : update.writing_ids | std::views::filter(is_own)) {
-    supersede_older_writers(editor, *map.find_attachment(id));
+    const Attachment& writer = *map.find_attachment(id);
+    if (is_pinned(writer)) {
+      supersede_older_writers(editor, writer);
+    } else {
+      record_newest_guest(editor, writer);
+    }
   }
   for (const AttachmentId id : update.closed_ids | std::views::filter(is_own)) {
     editor.erase_attachment(id);

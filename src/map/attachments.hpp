@@ -20,7 +20,8 @@ struct AttachmentUpdate {
   // if the host lacks that access, if the name is not the volume's or the snapshot's for that host,
   // or if it would exceed a limit.
   std::vector<Attachment> opened;
-  // Each has a pinned name and is about to write, so it supersedes that name's older attachments.
+  // Each is about to write. With a pinned name, it supersedes that name's older attachments.
+  // Otherwise it becomes Volume::newest_guest.
   std::vector<AttachmentId> writing_ids;
   std::vector<AttachmentId> closed_ids;       // The client has sent NBD_CMD_DISC.
   std::vector<AttachmentId> interrupted_ids;  // The connection has ended in any other way.

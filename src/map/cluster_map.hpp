@@ -316,6 +316,15 @@ struct VolumeOrigin {
   friend auto operator<=>(const VolumeOrigin&, const VolumeOrigin&) = default;
 };
 
+// The vhost-user guest whose first write to a volume is the newest (vhost/successor_check.hpp).
+struct NewestGuest {
+  uint64_t attachment_id = 0;       // Of the connection that sent that write.
+  MapVersion version = 0;           // The map version that recorded it.
+  MapVersion previous_version = 0;  // The same for the guest before it.
+
+  bool operator==(const NewestGuest&) const = default;
+};
+
 struct Volume {
   static constexpr size_t kRequiredFieldCount = 20;
 
@@ -365,6 +374,7 @@ struct Volume {
   // Replication keeps it closed. rollback_version then began the newest round, and
   // rollback_cut_version is the cut of the snapshot for a failover, or 0.
   bool is_replica = false;
+  NewestGuest newest_guest{};
 
   [[nodiscard]] bool is_deleted() const { return deletion_version != 0; }
   [[nodiscard]] bool is_rolling_back() const { return rollback_version != 0 && !is_replica; }

@@ -152,7 +152,9 @@ Result<DeviceQueue*> Device::get_queue(uint32_t index) {
   if (index >= kMaxQueueCount) {
     return make_error(EPROTO, "queue index {} is not below {}", index, kMaxQueueCount);
   }
-  while (queues_.size() <= index) queues_.emplace_back();
+  for (auto next = static_cast<uint32_t>(queues_.size()); next <= index; ++next) {
+    queues_.emplace_back().index = next;
+  }
   return &queues_[index];
 }
 
@@ -220,6 +222,7 @@ Result<void> Device::start_queue(DeviceQueue& queue, uint32_t index) {
   return queue.ring->map_rings(queue.addresses)
       .and_then([&] { return queue.ring->recover_state(queue.base_index); })
       .map([&] {
+        if (!needs_guest_to_start_) queue.ring->mark_requests_as_inherited();
         queue.notify_guest();  // An earlier server may have crashed just before an interrupt.
         announced_size_ = 0;
       });
@@ -240,6 +243,7 @@ Result<bool> Device::stop_queue(const Message& message, bool is_volume_open) {
       queue->base_index = queue->ring->get_available_index();
       queue->ring.reset();
       queue->kick_watch.reset();
+      needs_guest_to_start_ = true;
     }
     const RingState reply{state->index, queue->base_index};
     return socket_.send_message(message.header.code, kReplyFlag, get_value_bytes(reply)).map([] {
@@ -256,7 +260,11 @@ Result<void> Device::set_inflight_table(const Message& message) {
         return InflightTable::open_file(message.descriptors.front(), description, disk_,
                                         memory_.get_fault_flag());
       })
-      .map([this](InflightTable table) { inflight_table_ = std::move(table); });
+      .map([this](InflightTable table) {
+        // A reset of the device replaces the table, but the guest stays in this front end.
+        if (has_ever_started_) table.get_guest_state() = GuestState(get_guest_state());
+        inflight_table_ = std::move(table);
+      });
 }
 
 Result<void> Device::set_log(const Message& message) {
@@ -278,6 +286,7 @@ Result<void> Device::send_config(const Message& message, uint64_t volume_size) {
   store_bytes(reply.data() + sizeof *header,
               ByteSpan(config).subspan(header->offset, header->size));
   reported_size_ = volume_size;
+  if (!has_ever_started_) needs_guest_to_start_ = true;
   return socket_.send_message(message.header.code, kReplyFlag, reply);
 }
 

@@ -19,6 +19,7 @@ struct DeviceQueue {
   // Sends the guest an interrupt.
   void notify_guest() const;
 
+  uint32_t index = 0;
   uint16_t size = 0;
   uint16_t base_index = 0;
   RingAddresses addresses;
@@ -47,6 +48,9 @@ class Device {
   [[nodiscard]] const DiskIdentity& get_disk() const { return disk_; }
   GuestMemory& get_memory() { return memory_; }
   std::deque<DeviceQueue>& get_queues() { return queues_; }
+  GuestState& get_guest_state() {
+    return inflight_table_ ? inflight_table_->get_guest_state() : initial_guest_state_;
+  }
   // Whether the queue may take another request.
   [[nodiscard]] bool can_take_request(const DeviceQueue& queue) const;
   // A driver that cannot flush expects each write to be durable.
@@ -83,11 +87,15 @@ class Device {
   uint64_t protocol_features_ = 0;
   GuestMemory memory_;
   std::optional<InflightTable> inflight_table_;
+  GuestState initial_guest_state_;  // Used while there is no table.
   std::deque<DeviceQueue> queues_;
   std::optional<MessageSocket> back_end_channel_;
   uint64_t reported_size_ = 0;   // In the last reply with the configuration.
   uint64_t announced_size_ = 0;  // Since a queue was last started.
   bool has_ever_started_ = false;
+  // The front end has created the device or stopped a queue on this connection. Only a running
+  // guest starts a queue after that, whereas a reconnection starts it without one.
+  bool needs_guest_to_start_ = false;
 };
 
 }  // namespace symblock::vhost

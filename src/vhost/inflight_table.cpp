@@ -8,12 +8,13 @@
 namespace symblock::vhost {
 namespace {
 
-constexpr std::array<char, 16> kInflightMagic{"symblock-vhost1"};
+constexpr std::array<char, 16> kInflightMagic{"symblock-vhost2"};
 
 // The entries of each queue follow it.
 struct InflightHeader {
   std::array<char, 16> magic = kInflightMagic;
   DiskIdentity disk;
+  GuestState guest{};
 };
 
 }  // namespace
@@ -60,6 +61,10 @@ Result<InflightTable> InflightTable::open_file(const FileDescriptor& file,
                       header.disk.volume_id, header.disk.cluster_id, disk.volume_id);
   }
   return InflightTable(std::move(*mapping));
+}
+
+GuestState& InflightTable::get_guest_state() const {
+  return reinterpret_cast<InflightHeader*>(mapping_->get_bytes().data())->guest;
 }
 
 InflightEntries* InflightTable::find_entries(uint32_t queue_index) const {

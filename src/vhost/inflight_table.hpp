@@ -19,6 +19,14 @@ struct DiskIdentity {
   bool operator==(const DiskIdentity&) const = default;
 };
 
+// What a reconnection must know for successor_check.hpp. A migration does not transfer it.
+struct GuestState {
+  uint64_t attachment_id = 0;  // Under which the guest's first write is or will be in the map.
+  uint64_t is_recorded = 0;
+  // By queue. No guest whose first write is in the map up to this version has copies of its writes.
+  std::array<MapVersion, kMaxQueueCount> concurrent_guest_versions{};
+};
+
 // One per head descriptor. Each change is a single store, so a crash leaves a consistent state.
 using InflightEntry = uint32_t;
 using InflightEntries = std::array<InflightEntry, kMaxQueueSize>;
@@ -42,6 +50,7 @@ class InflightTable {
 
   // Returns null if the table has fewer queues.
   [[nodiscard]] InflightEntries* find_entries(uint32_t queue_index) const;
+  [[nodiscard]] GuestState& get_guest_state() const;
 
  private:
   explicit InflightTable(std::unique_ptr<SharedMapping> mapping) : mapping_(std::move(mapping)) {}

@@ -3,10 +3,16 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "vhost/successor_check.hpp"
+
 namespace symblock::vhost {
 namespace {
 
 constexpr uint32_t kMaxPassRequestCount = 256;
+
+bool is_write_or_trim(RequestType type) {
+  return type == RequestType::kWrite || type == RequestType::kTrim;
+}
 
 }  // namespace
 
@@ -42,7 +48,7 @@ QueueExecutor::Step QueueExecutor::process_queues() {
     const uint32_t previous_count = remaining_count;
     step = start_requests(queues[first_queue_index_], remaining_count);
     // The queues take turns, but one that has got no memory at all stays the first.
-    if (step == Step::kNeedsMemory && remaining_count == previous_count) break;
+    if (step == Step::kBlocked && remaining_count == previous_count) break;
     if (++first_queue_index_ == queues.size()) first_queue_index_ = 0;
   }
   for (DeviceQueue& queue : queues) {
@@ -58,7 +64,7 @@ QueueExecutor::Step QueueExecutor::start_requests(DeviceQueue& queue, uint32_t& 
       queue.may_have_requests = false;
       break;
     }
-    if (!start_request(queue)) return Step::kNeedsMemory;
+    if (!start_request(queue)) return Step::kBlocked;
   }
   return Step::kIdle;
 }
@@ -76,6 +82,7 @@ bool QueueExecutor::start_request(DeviceQueue& queue) {
                  get_value_bytes(serial).first(size), *command.status);
     return true;
   }
+  if (is_write_or_trim(command.type) && !admit_write(queue)) return false;
   pool_.set_rate_limit_state(account_, volume_.get_rate_limit_state());
   // The size also accounts for the copy of the segments.
   auto* request = static_cast<GuestRequest*>(pool_.acquire_request(
@@ -98,14 +105,32 @@ bool QueueExecutor::start_request(DeviceQueue& queue) {
   request->type = command.type;
   request->offset = command.offset;
   request->length = command.length;
-  request->is_fua = device_->is_write_through() &&
-                    (command.type == RequestType::kWrite || command.type == RequestType::kTrim);
+  request->is_fua = device_->is_write_through() && is_write_or_trim(command.type);
   request->start_time = reactor_.get_time();
   queue.ring->take_chain(chain_.head);
   if (const Result<void> submission = volume_.submit(*request); !submission) {
     finish_request(*request, submission.error().code);
   }
   return true;
+}
+
+bool QueueExecutor::admit_write(const DeviceQueue& queue) {
+  if (queue.ring->is_inherited(chain_.head)) {
+    if (const auto checked = check_inherited_writes(*device_, queue, volume_); !checked) {
+      device_->get_memory().record_error(tl::unexpected(checked.error()));
+      return false;
+    }
+  }
+  return prepare_guest_write(*device_, volume_);
+}
+
+Result<void> QueueExecutor::check_unfinished_writes() const {
+  for (const GuestRequest& request : requests_) {
+    const DeviceQueue& queue = *request.queue;
+    if (!is_write_or_trim(request.type) || !queue.ring->is_inherited(request.head)) continue;
+    if (auto checked = check_inherited_writes(*device_, queue, volume_); !checked) return checked;
+  }
+  return {};
 }
 
 void QueueExecutor::handle_completion(BlockRequest& request, int error) {

@@ -20,9 +20,9 @@ struct GuestRequest final : FrontEndRequest {
 class QueueExecutor final : private AttachedVolume::Handler {
  public:
   enum class Step : uint8_t {
-    kIdle,         // Until the next kick or call of `schedule`.
-    kContinue,     // It has stopped to let other connections run.
-    kNeedsMemory,  // Call again after each batch.
+    kIdle,      // Until the next kick or call of `schedule`.
+    kContinue,  // It has stopped to let other connections run.
+    kBlocked,   // By memory, or by the record of the first write. Call again after each batch.
   };
 
   // `volume` is open. `schedule` runs when there are completions to publish, or challenges.
@@ -33,6 +33,8 @@ class QueueExecutor final : private AttachedVolume::Handler {
 
   // Starts the available requests, and shows the finished ones to the guest.
   Step process_queues();
+  // As check_inherited_writes, for those that are submitted and unfinished.
+  [[nodiscard]] Result<void> check_unfinished_writes() const;
   // The device is not used any more. Submitted requests still complete.
   void release_device();
 
@@ -40,6 +42,8 @@ class QueueExecutor final : private AttachedVolume::Handler {
   Step start_requests(DeviceQueue& queue, uint32_t& remaining_count);
   // Of chain_. Returns false if it has not taken the request.
   bool start_request(DeviceQueue& queue);
+  // Returns whether the write or trim in chain_ may start now.
+  bool admit_write(const DeviceQueue& queue);
   void return_chain(DeviceQueue& queue, uint16_t head, std::span<const Segment> segments,
                     uint64_t writable_size, ByteSpan data, uint8_t status);
   void finish_request(GuestRequest& request, int error);

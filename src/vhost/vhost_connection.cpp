@@ -5,6 +5,7 @@
 #include <cerrno>
 
 #include "base/test_hooks.hpp"
+#include "vhost/successor_check.hpp"
 
 namespace symblock::vhost {
 namespace {
@@ -58,14 +59,15 @@ Result<void> VhostConnection::serve_front_end() {
     return make_disconnection_error();
   }
   Result<void> result = volume_ == nullptr ? open_volume() : Result<void>();
-  if (result && volume_ != nullptr && volume_->get_writer().needs_probe()) {
+  if (result && volume_ != nullptr &&
+      (std::exchange(is_probe_due_, false) || volume_->get_writer().needs_probe())) {
     result = probe_front_end();
   }
   if (result) result = handle_messages();
   if (result && executor_) {
     const QueueExecutor::Step step = executor_->process_queues();
     if (step == QueueExecutor::Step::kContinue) schedule();
-    if (step == QueueExecutor::Step::kNeedsMemory) context_.defer_connection(*this);
+    if (step == QueueExecutor::Step::kBlocked) context_.defer_connection(*this);
     if (transport_->message) {
       // It stops a queue, which waits for no rate limit, and may have been waiting for the
       // requests that were just published.
@@ -91,11 +93,12 @@ Result<void> VhostConnection::open_volume() {
 // A guest's memory outlives its process, so an available request proves nothing.
 Result<void> VhostConnection::probe_front_end() {
   volume_->get_writer().start_probe();
+  const MapVersion other_guest_version = get_other_guest_version(transport_->device, *volume_);
   if (transport_->socket.is_closed_by_peer() && is_rule_enabled("vhost.probe_front_end")) {
     return make_disconnection_error();
   }
-  volume_->confirm_probe();
-  return {};
+  record_concurrent_guest(transport_->device, other_guest_version);
+  return executor_->check_unfinished_writes().map([this] { volume_->confirm_probe(); });
 }
 
 Result<void> VhostConnection::handle_messages() {
@@ -121,7 +124,9 @@ Result<void> VhostConnection::handle_messages() {
     }
     if (!*is_handled) return {};
     message.reset();
-    schedule();  // The message may have made requests available.
+    // The message may have started a queue, or made requests available.
+    is_probe_due_ = true;
+    schedule();
   }
   return {};
 }
@@ -159,7 +164,14 @@ void VhostConnection::handle_tick() {
     if (std::exchange(logged_wait_, wait) != wait && !wait.empty()) {
       log_problem("its requests wait: " + wait);
     }
-  } else if (!transport_->message && now - message_time_ >= context_.options.check_interval) {
+    return;
+  }
+  if (const MapVersion version = volume_->get_newest_guest().version;
+      std::exchange(newest_guest_version_, version) != version) {
+    is_probe_due_ = true;
+    schedule();
+  }
+  if (!transport_->message && now - message_time_ >= context_.options.check_interval) {
     // Some versions of QEMU would handle the notice in the middle of another exchange.
     const MapPointer map = context_.store.get_map();
     const Volume* volume = map->find_volume(opener_.get_target().volume_id);

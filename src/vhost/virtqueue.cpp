@@ -89,6 +89,15 @@ bool Virtqueue::has_foreign_requests() const {
          load_ring_field(available_ring_, kRingIndexOffset) != used_index_;
 }
 
+void Virtqueue::mark_requests_as_inherited() {
+  for (const uint16_t head : recovered_heads_) inherited_heads_.set(head);
+  const uint16_t end_index = load_ring_field(available_ring_, kRingIndexOffset);
+  for (uint16_t index = available_index_; index != end_index; ++index) {
+    const size_t offset = get_available_entry_offset(index & (size_ - 1));
+    inherited_heads_.set(load_ring_field(available_ring_, offset) & (size_ - 1));
+  }
+}
+
 void Virtqueue::begin_stop() {
   if (stop_index_) return;
   stop_index_ = is_rule_enabled("vhost.drain_at_stop")
@@ -210,7 +219,10 @@ bool Virtqueue::publish_used_chains() {
   const auto count = static_cast<uint16_t>(used_heads_.size());
   const uint16_t first_index = std::exchange(used_index_, used_index_ + count);
   store_used_field(kRingIndexOffset, used_index_);
-  for (const uint16_t head : used_heads_) store_inflight_entry(head, kEntryFree);
+  for (const uint16_t head : used_heads_) {
+    store_inflight_entry(head, kEntryFree);
+    inherited_heads_[head] = false;
+  }
   used_heads_.clear();
   unpublished_count_ -= count;
   // The guest either sees the new index, or its request for an interrupt is seen here.

@@ -2,6 +2,7 @@
 // chain is recorded as the error of the guest's memory.
 #pragma once
 
+#include <bitset>
 #include <optional>
 #include <vector>
 
@@ -35,6 +36,8 @@ class Virtqueue {
   // Finds the requests that an earlier connection has left unfinished. Without in-flight entries,
   // it continues at `base_index` of the available ring. Fails if they are another server's.
   Result<void> recover_state(uint16_t base_index);
+  // The recovered and the available requests count as inherited until they are published.
+  void mark_requests_as_inherited();
   // From the first call on, only the requests that are available by then remain to be taken.
   void begin_stop();
   // Lets a migration's destination continue, if the ring is empty. The last call.
@@ -53,6 +56,8 @@ class Virtqueue {
   bool publish_used_chains();
 
   [[nodiscard]] bool has_recovered_chains() const { return !recovered_heads_.empty(); }
+  [[nodiscard]] bool has_inherited_requests() const { return inherited_heads_.any(); }
+  [[nodiscard]] bool is_inherited(uint16_t head) const { return inherited_heads_[head]; }
   [[nodiscard]] bool is_stopping() const { return stop_index_.has_value(); }
   // Requires is_stopping.
   [[nodiscard]] bool has_requests_before_stop() const {
@@ -87,6 +92,7 @@ class Virtqueue {
   uint32_t unpublished_count_ = 0;
   std::vector<uint16_t> recovered_heads_;  // Not taken yet.
   std::vector<uint16_t> used_heads_;       // Not published yet.
+  std::bitset<kMaxQueueSize> inherited_heads_;
 };
 
 }  // namespace symblock::vhost

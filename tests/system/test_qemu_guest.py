@@ -87,8 +87,8 @@ def read_memory_files(guest, name):
 
 
 def has_inflight_request(guest):
-    """Reads the entries of QEMU's in-flight tables, which follow a header of 32 bytes."""
-    return any(any(table[32:]) for table in read_memory_files(guest, "symblock-inflight"))
+    """Reads the entries of QEMU's in-flight tables, which follow a header of 2,096 bytes."""
+    return any(any(table[2096:]) for table in read_memory_files(guest, "symblock-inflight"))
 
 
 def hash_guest_memory(guest):

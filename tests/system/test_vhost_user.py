@@ -1,5 +1,6 @@
 """The agent's vhost-user-blk sockets, with a scripted front end."""
 
+import contextlib
 import mmap
 import os
 import stat
@@ -243,14 +244,76 @@ def test_only_one_side_of_a_migration_executes_a_write(cluster, directory, tmp_p
     assert source.read(0, BLOCK_SIZE) == (NEW_BLOCK if is_source_stopped else OLD_BLOCK)
 
 
-@pytest.mark.xfail(reason="the mark of a stopped ring stays until an agent starts the ring",
-                   strict=True, raises=pytest.fail.Exception)
-def test_guest_that_resumed_and_migrated_without_an_agent_is_refused(directory):
-    source = FrontEnd(directory, "disk").start_queue()
-    source.stop_and_close()
-    source.add_request(vhost.WRITE, 0, OLD_BLOCK)
-    with pytest.raises(ConnectionError):
-        migrate_guest(source, directory).start_queue()
+def resume_without_agent(directory):
+    guest = FrontEnd(directory, "disk").start_queue()
+    guest.stop_and_close()
+    return guest
+
+
+def arrive_without_agent(directory):
+    guest = migrate_guest(resume_without_agent(directory), directory)
+    guest.create_device()
+    guest.socket.close()
+    return guest
+
+
+def reset_without_agent(directory):
+    guest = resume_without_agent(directory)
+    guest.memory[:] = bytes(vhost.MEMORY_SIZE)
+    guest.inflight_table = None
+    return guest
+
+
+def lose_agent(directory):
+    guest = FrontEnd(directory, "disk").start_queue()
+    guest.socket.close()
+    return guest
+
+
+@pytest.mark.parametrize("create_source", [resume_without_agent, arrive_without_agent,
+                                           reset_without_agent, lose_agent])
+def test_returning_source_of_a_migration_replaces_no_later_write(cluster, directory, tmp_path,
+                                                                 create_source):
+    config_path = cluster.create_host("destination", "disk")
+    source = create_source(directory)
+    cluster.kill_nodes("agent")
+    head = source.add_request(vhost.WRITE, 0, OLD_BLOCK)
+    with run_agent(config_path, "--vhost-user-dir", tmp_path / "sockets"):
+        destination = migrate_guest(source, tmp_path / "sockets")
+        if create_source is lose_agent:  # The destination is refused, and its guest is restarted.
+            with pytest.raises(ConnectionError):
+                destination.start_queue()
+            destination = FrontEnd(tmp_path / "sockets", "disk").start_queue()
+        else:
+            assert destination.start_queue().wait_for_status(head) == vhost.STATUS_OK
+        assert destination.execute(vhost.WRITE, 0, NEW_BLOCK) == vhost.STATUS_OK
+        destination.stop_and_close()
+    cluster.start_node("agent")
+    log_path = Path(cluster.get_node("agent").log_path)
+    for _ in range(2):  # QEMU keeps reconnecting.
+        log_size = len(log_path.read_text())
+        source.connect()
+        with contextlib.suppress(ConnectionError):
+            source.start_queue()
+        wait_until(lambda: head in source.list_used_heads() or
+                   "end this QEMU" in log_path.read_text()[log_size:], "the agent's decision")
+        assert read_first_block(cluster) == NEW_BLOCK
+
+
+def test_guests_of_a_shared_volume_survive_restarts_of_their_agent(cluster, directory):
+    guests = [FrontEnd(directory, "disk").start_queue() for _ in range(2)]
+    for guest in guests:
+        assert guest.execute(vhost.WRITE, 0, OLD_BLOCK) == vhost.STATUS_OK
+    for guest in guests:  # A message makes the connection note the other guest before its tick.
+        guest.get_features()
+        guest.read(0, BLOCK_SIZE)
+    for _ in range(2):
+        cluster.kill_nodes("agent")
+        heads = [guest.add_request(vhost.WRITE, 0, NEW_BLOCK) for guest in guests]
+        cluster.start_node("agent")
+        for guest, head in zip(guests, heads):
+            guest.connect()
+            assert guest.start_queue().wait_for_status(head) == vhost.STATUS_OK
 
 
 def test_fenced_host_cannot_write(cluster, directory, tmp_path):

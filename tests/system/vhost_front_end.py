@@ -44,6 +44,7 @@ class FrontEnd:
         self.memory = mmap.mmap(self.memory_file, MEMORY_SIZE)
         self.kick_event = os.eventfd(0)
         self.inflight_table = None
+        self.has_device = False
         self.request_count = 0
         self.connect()
 
@@ -75,10 +76,15 @@ class FrontEnd:
         reply = self.query(GET_CONFIG, struct.pack("IIIxxxxxxxx", 0, 8, 0))
         return 512 * int.from_bytes(reply[12:], "little")
 
+    def create_device(self):
+        self.get_size()
+        self.has_device = True
+
     def start_queue(self):
         self.get_features()
+        if not self.has_device:
+            self.create_device()
         if self.inflight_table is None:
-            self.get_size()
             self.send(GET_INFLIGHT_FD, struct.pack("QQHHI", 0, 0, 1, QUEUE_SIZE, 0))
             self.inflight_table = self.receive_reply()
         self.send(SET_FEATURES, struct.pack("Q", FEATURES))

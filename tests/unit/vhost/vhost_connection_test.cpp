@@ -73,6 +73,26 @@ class VhostConnectionTest : public testing::Test {
     reconnect(features);
   }
 
+  // Another guest of the volume has begun to write.
+  void record_other_guest() {
+    agent.cluster.edit_map([&](MapEditor& editor) {
+      Volume volume = *editor.get_map().find_volume(agent.volume_id);
+      volume.newest_guest = {2, editor.get_map().version, volume.newest_guest.version};
+      editor.put_volume(volume);
+    });
+    agent.settle();
+  }
+
+  // Returns whether a write is executed that the guest has added while it had no connection.
+  bool is_write_inherited_after_other_guest() {
+    socket.reset();
+    agent.settle();
+    add_write(0);
+    record_other_guest();
+    reconnect();
+    return guest.get_used_index() == 1;
+  }
+
   void send_stop() const {
     ASSERT_TRUE(socket->send_message(MessageCode::kGetRingBase, 0, get_value_bytes(RingState{})));
   }
@@ -131,6 +151,52 @@ TEST_F(VhostConnectionTest, MigratedWriteThatTheSourceCanStillExecuteIsRefused) 
   connect_destination(kEventIndexFeature);
   EXPECT_TRUE(socket->is_closed_by_peer());
   EXPECT_THAT(guest.list_used_slots(), IsEmpty());
+}
+
+TEST_F(VhostConnectionTest, InheritedWriteIsRefusedAfterAnotherGuestsFirstWrite) {
+  reconnect();
+  EXPECT_FALSE(is_write_inherited_after_other_guest());
+  reconnect();
+  EXPECT_TRUE(socket->is_closed_by_peer());
+  EXPECT_THAT(agent.cluster.requests, IsEmpty());
+}
+
+TEST_F(VhostConnectionTest, WithoutTheSuccessorCheckAnInheritedWriteIsExecuted) {
+  test_hooks.disabled_rule = "vhost.refuse_inherited_writes";
+  reconnect();
+  EXPECT_TRUE(is_write_inherited_after_other_guest());
+}
+
+TEST_F(VhostConnectionTest, GuestThatWroteDuringTheConnectionIsNoSuccessor) {
+  reconnect();
+  record_other_guest();
+  add_write(0);  // Its record brings the agent the other guest's.
+  agent.world.run_for(std::chrono::milliseconds(200));
+  socket.reset();
+  agent.settle();
+  add_write(1);
+  reconnect();
+  EXPECT_THAT(guest.list_used_slots(), ElementsAre(0, 1));
+}
+
+TEST_F(VhostConnectionTest, InheritedReadIsExecutedAfterAnotherGuestsFirstWrite) {
+  guest.add_request(0, VIRTIO_BLK_T_IN, 0, kBlockSize);
+  record_other_guest();
+  reconnect();
+  add_write(1);
+  EXPECT_THAT(guest.list_used_slots(), ElementsAre(0, 1));
+}
+
+TEST_F(VhostConnectionTest, DelayedInheritedWriteIsDroppedAfterAnotherGuestsFirstWrite) {
+  add_write(0);
+  agent.cluster.choose_status = fake::hold_request;
+  reconnect();
+  record_other_guest();
+  agent.cluster.choose_status = {};
+  agent.cluster.challenge(agent.cluster.requests.at(0));
+  agent.settle();
+  EXPECT_TRUE(socket->is_closed_by_peer());
+  EXPECT_EQ(agent.cluster.read_bytes(agent.volume_id, 0, kBlockSize), ByteVector(kBlockSize));
 }
 
 TEST_F(VhostConnectionTest, StopEmptiesTheRingAndAdmitsADestination) {

@@ -182,6 +182,7 @@ of its time. [The manual](../docs/README.md) describes the current one.
 - [A map that its limits allowed, but that could not be read](map-size.md)
 - [Dirty marks used up the map versions](map-version-rate.md)
 - [Map versions that only etcd had](map-write-ahead.md)
+- [Map versions that are lost with etcd](lost-map-versions.md)
 - [A pool node aborted while no controller was up](reports-without-a-planner.md)
 - [A reseed that ignored added nodes](reseed-of-added-nodes.md)
 - [A stall in the removal of the map's log](stalled-log-removal.md)

@@ -95,6 +95,12 @@ tl::unexpected<Error> make_administrator_error(std::string_view host_name) {
       EPERM, "the command needs an administrator's client file, not that of host {:?}", host_name);
 }
 
+// Agents and libraries close their own sessions without `names`.
+bool is_command(const AdminRequest& request) {
+  return !get_operation_traits(request.operation).name.empty() &&
+         (request.operation != AdminOperation::kCloseSessions || !request.names.empty());
+}
+
 bool needs_fencing(const AdminRequest& request) {
   if (request.operation == AdminOperation::kGrantVolumes &&
       request.grant_mode != GrantMode::kReadOnly) {

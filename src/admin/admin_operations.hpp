@@ -41,6 +41,9 @@ struct AdminOperationTraits {
 // The refusal of an AdminSender::kNoHost operation.
 [[nodiscard]] tl::unexpected<Error> make_administrator_error(std::string_view host_name);
 
+// Whether `request` is a change that a user asks for, and not a part of serving I/O.
+[[nodiscard]] bool is_command(const AdminRequest& request);
+
 // Fencing::kAwaited, unless the arguments of `request` waive it or forbid no write.
 [[nodiscard]] bool needs_fencing(const AdminRequest& request);
 

@@ -341,7 +341,15 @@ void AdminService::answer_requests() {
     std::optional<AdminReply> reply = find_outcome(request);
     if (!reply) return false;
     reply->token = request.envelope.token;
-    send_reply(request.channel_id, *reply);
+    if (reply->error.code == 0 && is_command(request.envelope.request) &&
+        context_.hooks.try_save_map) {
+      // The change must survive the loss of etcd together with this node
+      // (journal/lost-map-versions.md).
+      collector_.await_saved_map(
+          std::bind_front(&AdminService::send_reply, this, request.channel_id, *std::move(reply)));
+    } else {
+      send_reply(request.channel_id, *reply);
+    }
     return true;
   });
 }

@@ -64,12 +64,10 @@ std::string format_arguments(const AdminRequest& request) {
   return text;
 }
 
-// Agents and libraries close their own sessions without `names`. Routine rounds of replication
-// would displace all other entries.
+// Routine rounds of replication would displace all other entries.
 bool is_audited(const AdminRequest& request) {
-  if (request.operation == AdminOperation::kBeginReplication) return request.accept_data_loss;
-  return !get_operation_traits(request.operation).name.empty() &&
-         (request.operation != AdminOperation::kCloseSessions || !request.names.empty());
+  return request.operation == AdminOperation::kBeginReplication ? request.accept_data_loss
+                                                                : is_command(request);
 }
 
 // Also names the operations that are logged only if the sender's role is too low.

@@ -272,6 +272,7 @@ ControlLoop::ControlLoop(Reactor& reactor, MapStore& store, MapDatabase& databas
                          ControlHooks hooks)
     : reactor_(reactor),
       metrics_(metrics),
+      try_save_map_(hooks.try_save_map),
       implementation_(std::make_shared<Implementation>(reactor, store, database, std::move(node),
                                                        metrics, options, std::move(hooks))) {}
 

@@ -29,6 +29,8 @@ struct ControlHooks {
   // MapStore::apply_update before constructing the loop.
   std::function<void(MapPointer map)> save_map;
   const WaitIndicator* save_map_wait = nullptr;  // Of the thread that writes that copy.
+  // As ControlPort::try_save_map. The shards' threads call it too.
+  std::function<bool(MapVersion version)> try_save_map;
   // Fills in the state of the etcd members and of the cache file.
   std::function<void(NodeMetrics&)> add_process_metrics = [](NodeMetrics& /*metrics*/) {};
   // Returns the shard's CPU time without idle polling.
@@ -93,6 +95,9 @@ class ControlLoop final : public ControlPort {
   void report_unresponsive(NodeId node) override;
   void report_wait(NodeId node, Duration duration) override;
   void report_latencies(const LinkLatencies& latencies) override;
+  bool try_save_map(MapVersion version) override {
+    return !try_save_map_ || try_save_map_(version);
+  }
 
  private:
   class Implementation;
@@ -103,6 +108,7 @@ class ControlLoop final : public ControlPort {
 
   Reactor& reactor_;
   std::span<const ShardMetrics> metrics_;
+  const std::function<bool(MapVersion)> try_save_map_;
   std::shared_ptr<Implementation> implementation_;
 };
 

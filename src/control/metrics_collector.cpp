@@ -12,6 +12,9 @@ namespace {
 constexpr Duration kCopySampleInterval = std::chrono::milliseconds(200);
 constexpr size_t kMaxCopySampleCount = 25;
 constexpr Duration kFailureRetentionTime = std::chrono::seconds(10);
+// Commands must work even if most disks fail, and within AdminClientOptions::attempt_timeout.
+constexpr Duration kMaxSaveWait = std::chrono::milliseconds(500);
+constexpr Duration kSavePollInterval = std::chrono::microseconds(500);
 
 // Adds each counter of `source` to the same field of `sum`.
 template <typename Value>
@@ -166,7 +169,44 @@ void MetricsCollector::collect_metrics(const std::vector<NodeId>& nodes, Callbac
   }
 }
 
+void MetricsCollector::await_saved_map(std::function<void()> callback) {
+  const ClusterMap& map = *context_.get_map();
+  const MetricsRequest request{.round_id = next_round_id_++, .saved_version = map.version};
+  Round& round = rounds_[request.round_id];
+  round.deadline = context_.get_running_time() + kMaxSaveWait;
+  round.callback = [callback = std::move(callback)](const auto& /*metrics*/) { callback(); };
+  context_.hooks.try_save_map(map.version);
+  for (const auto& [id, node] : *map.nodes) {
+    if (!node.is_up || id == context_.messenger.get_identity().shard.node) continue;
+    round.awaited_nodes.insert(id);
+    send_encoded(context_.get_channel(id), MessageType::kMetricsRequest, request);
+  }
+  round.sufficient_count = (round.awaited_nodes.size() + 1) / 2;
+}
+
+void MetricsCollector::answer_save_requests() {
+  std::erase_if(save_requests_, [this](const SaveRequest& request) {
+    if (!context_.hooks.try_save_map(request.version)) {
+      return context_.get_running_time() >= request.deadline;
+    }
+    if (Channel* channel = context_.messenger.find_channel(request.channel_id)) {
+      send_encoded(*channel, MessageType::kMetricsReply, MetricsReply{request.round_id});
+    }
+    return true;
+  });
+  if (save_requests_.empty()) {
+    save_timer_.reset();
+  } else if (!save_timer_) {
+    save_timer_ = context_.reactor.add_timer(kSavePollInterval, [this] { answer_save_requests(); });
+  }
+}
+
 void MetricsCollector::handle_request(Channel& channel, const MetricsRequest& request) {
+  if (request.saved_version != 0 && context_.hooks.try_save_map) {
+    save_requests_.push_back({channel.get_id(), request.round_id, request.saved_version,
+                              context_.get_running_time() + kMaxSaveWait});
+    return answer_save_requests();
+  }
   if (request.load_query && !request.load_query->is_from_standby) {
     context_.record_planner_state(request.is_proposer_stalled);
     context_.common_peak_latency = std::clamp(Duration(request.common_peak_latency_nanoseconds),
@@ -193,7 +233,8 @@ void MetricsCollector::handle_close(NodeId node) {
 void MetricsCollector::complete_due_rounds() {
   for (auto position = rounds_.begin(); position != rounds_.end();) {
     Round& round = position->second;
-    if (!round.awaited_nodes.empty() && context_.get_running_time() < round.deadline) {
+    if (!round.awaited_nodes.empty() && round.metrics.size() < round.sufficient_count &&
+        context_.get_running_time() < round.deadline) {
       ++position;
       continue;
     }

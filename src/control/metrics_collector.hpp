@@ -27,6 +27,9 @@ class MetricsCollector {
   // half of the failure timeout, or `max_wait`, has passed.
   void collect_metrics(const std::vector<NodeId>& nodes, Callback callback,
                        MetricsRequest request = {}, Duration max_wait = Duration::max());
+  // Has all nodes that are up store the current map. `callback` runs from the event loop once half
+  // of the other nodes have, or once kMaxSaveWait has passed.
+  void await_saved_map(std::function<void()> callback);
   void set_balancer_source(BalancerSource source) { balancer_source_ = std::move(source); }
   // `handler` gets the load reports that arrive outside a round.
   void set_load_handler(LoadHandler handler) { load_handler_ = std::move(handler); }
@@ -47,6 +50,15 @@ class MetricsCollector {
     std::set<NodeId> awaited_nodes;
     std::vector<NodeMetrics> metrics;
     Callback callback;
+    size_t sufficient_count = SIZE_MAX;  // The round ends with this many answers.
+  };
+
+  // A request with a saved_version that is not stored yet.
+  struct SaveRequest {
+    ChannelId channel_id = 0;
+    uint64_t round_id = 0;
+    MapVersion version = 0;
+    Timestamp deadline{};
   };
 
   // The last increase of a counter of failed requests.
@@ -58,6 +70,7 @@ class MetricsCollector {
 
   [[nodiscard]] NodeMetrics read_counters() const;
   void report_flood();
+  void answer_save_requests();
   void update_failure_record(FailureRecord& record, Counter ShardMetrics::* counter) const;
   [[nodiscard]] NodeMetrics build_reply(const MetricsRequest& request);
 
@@ -68,6 +81,8 @@ class MetricsCollector {
   LoadHandler load_handler_;
   std::map<uint64_t, Round> rounds_;
   uint64_t next_round_id_ = 1;
+  std::vector<SaveRequest> save_requests_;
+  std::unique_ptr<Registration> save_timer_;  // Set while there are any.
   FailureRecord no_space_failure_;
   FailureRecord lost_data_failure_;
   // The bytes copied to restore or move copies, by running time, since the copying began.

@@ -84,6 +84,8 @@ struct MetricsRequest {
   OpenVolumeKey last_open_volume;
   bool needs_revoked_writes = false;
   int64_t common_peak_latency_nanoseconds = 0;  // See ControlContext::common_peak_latency.
+  // If not 0, the reply has no metrics, and is sent once the node has stored this map version.
+  MapVersion saved_version = 0;
 };
 
 // The round_id of a reply that a flooded controller sends to the planner without a request.

@@ -142,6 +142,8 @@ void NodeRuntime::create_control_loop() {
       .handle_fatal_error = terminate_with_error,
       .save_map = [this](MapPointer map) { map_writer_.submit_map(std::move(map), &store_); },
       .save_map_wait = &map_writer_.get_wait_indicator(),
+      .try_save_map =
+          [this](MapVersion version) { return map_writer_.try_store_version(store_, version); },
       .add_process_metrics = [this](NodeMetrics& metrics) { add_process_metrics(metrics); },
       .get_busy_time =
           [this](uint32_t index) { return shard_threads_[index]->get_reactor().get_busy_time(); },

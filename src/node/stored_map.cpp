@@ -86,6 +86,18 @@ void MapWriter::submit_extension(const MapStore& store, MapExtension extension) 
   map_condition_.notify_one();
 }
 
+bool MapWriter::try_store_version(const MapStore& store, MapVersion version) {
+  if (version <= stored_version_) return true;
+  const MapPointer map = store.get_map();
+  if (map == nullptr) return false;
+  if (map->format_version < kFirstClusterVersion) return true;  // As in submit_map.
+  if (version > requested_version_) {
+    requested_version_ = map->version;
+    submit_extension(store, {.version = map->version});
+  }
+  return false;
+}
+
 // A failure does not stop the node, because every other node stores the map too.
 void MapWriter::write_files(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "map-writer");

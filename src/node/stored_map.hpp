@@ -39,6 +39,9 @@ class MapWriter {
   // Stores `extension` without a new snapshot, together with the deltas that `store` has since the
   // last one. A failure is not retried. `store` outlives the writer. Thread-safe.
   void submit_extension(const MapStore& store, MapExtension extension);
+  // Returns whether `version`, which `store` has, is durable. If not, it submits the store's newest
+  // version as an extension, unless an earlier call has covered `version`. Thread-safe.
+  bool try_store_version(const MapStore& store, MapVersion version);
   // The newest version that this writer has made durable. Thread-safe.
   [[nodiscard]] MapVersion get_stored_version() const { return stored_version_; }
   // A wait lasts until a map is stored, or the file system is found full.
@@ -68,6 +71,7 @@ class MapWriter {
   MapVersion snapshot_version_ = 0;
   size_t snapshot_size_ = 0;
   std::atomic<MapVersion> stored_version_ = 0;
+  std::atomic<MapVersion> requested_version_ = 0;  // By try_store_version.
   int previous_error_ = 0;
   bool has_reserve_ = true;  // False after a failure that has been logged.
   WaitIndicator wait_indicator_;

@@ -224,6 +224,7 @@ Task<> CatchUp::run_worker(JobQueue& queue) {
       digest = co_await context_.compute_swept_digest(base_index);
       if (!digest) status = PoolStatus::kUnavailable;
     }
+    if (status == PoolStatus::kOk) co_await context_.wait_for_saved_assignment(base_index);
     if (status == PoolStatus::kOk) co_await context_.wait_for_sequence_record();
     if (status == PoolStatus::kNoSpace) handle_blocked_copy(base_index);
     if (status != PoolStatus::kOk && status != PoolStatus::kStale) {

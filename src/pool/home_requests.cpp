@@ -523,6 +523,7 @@ Task<PoolStatus> HomeRequests::reconcile_replica(uint32_t base_index) {
   // The home waits for this, and the rebuild may reach the base slice much later.
   if (status == PoolStatus::kOk && !is_in_sync(base_index) &&
       is_awaiting_replacement(context_.get_base(base_index))) {
+    co_await context_.wait_for_saved_assignment(base_index);
     context_.control.propose(
         make_caught_up_transition(context_.get_shard_id(), {{base_index, options.pool_epoch}}));
   }

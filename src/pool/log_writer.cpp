@@ -242,7 +242,9 @@ void LogWriter::request_superblock_write() {
 
 void LogWriter::flush(bool is_urgent) {
   const bool is_superblock_due = superblock_.generation < target_generation_ && error_ == 0;
-  if (is_writing_ || (open_group_.slot_count == 0 && !is_superblock_due)) return;
+  if (is_writing_ || hold_count_ != 0 || (open_group_.slot_count == 0 && !is_superblock_due)) {
+    return;
+  }
   scheduler_.add_task(write_group(is_urgent));
 }
 

@@ -74,6 +74,9 @@ class LogWriter {
   // Starts writing the open group, unless another is being written. `is_urgent` means that a host
   // may wait for it.
   void flush(bool is_urgent);
+  // flush does nothing until each hold has been released.
+  void add_hold() { ++hold_count_; }
+  void release_hold() { --hold_count_; }
   void handle_tick();
   void free_idle_memory() { stripe_buffers_.free_idle_memory(); }
 
@@ -170,6 +173,7 @@ class LogWriter {
   Group open_group_;
   Group sealed_group_;
   bool is_writing_ = false;
+  uint32_t hold_count_ = 0;
   bool is_applying_ = false;
   BufferPool stripe_buffers_{kStripeSize};
   uint64_t committed_slot_count_ = 0;

@@ -1,5 +1,6 @@
 #include "pool/pool_shard.hpp"
 
+#include "pool/deletion_barrier.hpp"
 #include "pool/extent_listing.hpp"
 #include "pool/file_system_monitor.hpp"
 #include "pool/home_requests.hpp"
@@ -25,6 +26,7 @@ class PoolShard::Implementation final : public MessageHandler {
                     .catch_up_timeout = 10 * options.failure_timeout,
                     .damaged_frame_count = &metrics.damaged_message_count}),
         context_{scheduler_, store_, messenger_, control, metrics, options_},
+        deletion_barrier_(context_, map_store.get_map()),
         timer_(reactor.add_timer(scheduler_.get_tick_interval(), [this] { handle_tick(); })),
         batch_hook_(reactor.add_batch_hook([this] { finish_batch(); })) {}
 
@@ -102,7 +104,10 @@ class PoolShard::Implementation final : public MessageHandler {
     }
     // Before the admission, maintenance would advance the sequence number of an old disk.
     has_served_ = has_served_ || context_.is_serving;
-    if (has_served_) store_.set_map(map);
+    if (has_served_) {
+      deletion_barrier_.handle_map(map);
+      store_.set_map(map);
+    }
     if (!context_.is_serving) return;
     context_.reservations.handle_map(previous);
     context_.purger.handle_map(previous);
@@ -176,6 +181,7 @@ class PoolShard::Implementation final : public MessageHandler {
   pool::PoolStore store_;
   Messenger messenger_;
   pool::ShardContext context_;
+  pool::DeletionBarrier deletion_barrier_;
   pool::FileSystemMonitor file_system_monitor_{context_};
   pool::PeerLinks peers_{context_};
   pool::PullResources pull_resources_{context_, peers_};

@@ -165,6 +165,15 @@ Task<> ShardContext::wait_for_sequence_record() const {
   co_await scheduler.poll_until(is_recorded, kRecordPollInterval);
 }
 
+Task<> ShardContext::wait_for_saved_assignment(uint32_t base_index) const {
+  const PoolReplica* own = find_own_replica(base_index);
+  if (own == nullptr || own->state != ReplicaState::kSyncing) co_return;
+  const auto is_saved = [this, version = get_base(base_index).pool_epoch] {
+    return control.try_save_map(version);
+  };
+  if (!is_saved()) co_await scheduler.poll_until(is_saved, kRecordPollInterval);
+}
+
 std::byte* ShardContext::append_reply(const RequestOrigin& origin, PoolStatus status,
                                       size_t payload_size) const {
   Channel* channel = messenger.find_channel(origin.channel_id);

@@ -92,6 +92,10 @@ struct ShardContext {
   [[nodiscard]] bool needs_sequence_record() const;
   // Waits until it may be acknowledged.
   [[nodiscard]] Task<> wait_for_sequence_record() const;
+  // If its replica is syncing, waits until this node has stored a map that says so. So the map of a
+  // reseed lists each replica that may have the only copy of a write
+  // (journal/lost-map-versions.md).
+  Task<> wait_for_saved_assignment(uint32_t base_index) const;
 
   // Returns the uninitialized payload of the reply, or null if the channel has closed.
   [[nodiscard]] std::byte* append_reply(const RequestOrigin& origin, PoolStatus status,

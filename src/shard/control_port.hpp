@@ -105,6 +105,8 @@ class ControlPort {
   // A shard has had no reply from `node`, a mirror of its slices, for `duration`. Repeated at each
   // tick while that lasts.
   virtual void report_wait(NodeId /*node*/, Duration /*duration*/) {}
+  // Returns whether the node has stored map `version` or a later one. If not, it starts to.
+  virtual bool try_save_map(MapVersion /*version*/) { return true; }
   // The samples since the shard's last report.
   virtual void report_latencies(const LinkLatencies& /*latencies*/) {}
 };

@@ -51,3 +51,11 @@ at a time, because they share four threads with the appends that a takeover wait
 ## Not done
 
 Administrators have none of the hosts' limits on connections and requests. The random simulation creates no administrators.
+
+## Two properties that were listed as issues
+
+**Issued keys stay valid.** Whoever runs `host create` receives the host's key, so no derivation can take it back, and an administrator that was removed may also have copied any volume. The one remedy is a new key,
+which stops the host until its file is installed. A default that did so would turn the removal of a colleague into an outage. A guard that asked first would only repeat what the command already prints, and delay the revocation.
+The expected failure became a test of the remedy: the derived key works until `host rekey`, and not after it.
+
+**A controller that is cut off answers a deleted key's queries.** It cannot tell a partition from an outage of etcd, in which `status` is needed most. Its map precedes the deletion, so only its own metrics are new to that key.

@@ -97,6 +97,7 @@ tl::unexpected<Error> make_administrator_error(std::string_view host_name) {
 
 // Agents and libraries close their own sessions without `names`.
 bool is_command(const AdminRequest& request) {
+  if (request.operation == AdminOperation::kCommitReplication) return true;
   return !get_operation_traits(request.operation).name.empty() &&
          (request.operation != AdminOperation::kCloseSessions || !request.names.empty());
 }

@@ -66,8 +66,8 @@ std::string format_arguments(const AdminRequest& request) {
 
 // Routine rounds of replication would displace all other entries.
 bool is_audited(const AdminRequest& request) {
-  return request.operation == AdminOperation::kBeginReplication ? request.accept_data_loss
-                                                                : is_command(request);
+  if (request.operation == AdminOperation::kBeginReplication) return request.accept_data_loss;
+  return request.operation != AdminOperation::kCommitReplication && is_command(request);
 }
 
 // Also names the operations that are logged only if the sender's role is too low.

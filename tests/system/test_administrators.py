@@ -211,22 +211,30 @@ def test_keys_that_a_deleted_administrator_has_issued_are_reported(cluster):
     assert list_key_warnings() == []
 
 
-@pytest.mark.xfail(reason="a host's key is derived from its issuer's", strict=True,
-                   raises=pytest.fail.Exception)
-def test_deleted_administrator_cannot_pose_as_a_host(cluster, library):
+def test_rekey_ends_a_deleted_administrators_access_as_a_host(cluster, library):
     cluster.create_volume("disk", MIB)
     path = create_administrator(cluster, "alice", "operator")
     host_path = cluster.directory / "web.toml"
     cluster.run_command("host", "create", "web", "-o", host_path, "--config", path)
     cluster.run_command("host", "grant", "web", "disk")
+
+    def derive_host_key(config):
+        return hmac.digest(
+            bytes.fromhex(tomllib.loads(path.read_text())["key"]),
+            b"symblock host key\0" + struct.pack("<I", config["key_version"]) + b"web",
+            "sha256").hex()
+
     host_config = tomllib.loads(host_path.read_text())
-    derived_key = hmac.digest(
-        bytes.fromhex(tomllib.loads(path.read_text())["key"]),
-        b"symblock host key\0" + struct.pack("<I", host_config["key_version"]) + b"web", "sha256")
-    assert derived_key.hex() == host_config["key"]
-    cluster.run_command("admin", "delete", "alice")
+    assert derive_host_key(host_config) == host_config["key"]
+    assert cluster.run_query("admin", "delete", "alice")["issued_host_keys"] == ["web"]
+    Host(library, host_path).close()
+    new_path = cluster.directory / "new-web.toml"
+    cluster.run_command("host", "rekey", "web", "-o", new_path)
+    Host(library, new_path).close()
     with pytest.raises(OSError):
         Host(library, host_path).close()
+    new_config = tomllib.loads(new_path.read_text())
+    assert derive_host_key(new_config) != new_config["key"]
 
 
 def test_truncated_audit_entry_is_valid_utf8(cluster):

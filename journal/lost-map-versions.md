@@ -36,7 +36,12 @@ In the last three, a surviving disk had acted on a version that its node had not
 A node stores the version at once when one of these asks, as deltas in `map-log`, which also works on a full file system. No rule delays a map version or a controller's takeover.
 The exception is a home that loads from a replacement beside a sole replica, which waits for rule 1. The simulator has no `data_dir`, so these rules are tested only on real processes.
 
-MEASUREMENTS
+The cost, in three alternating runs of a local cluster with three controllers and three pool nodes, on 8 cores. The delay of rule 2 was not measured.
+
+| | Before | After |
+|---|---|---|
+| The median of 60 `volume create` commands (rule 3) | 24, 25 and 29 ms | 30, 30 and 31 ms |
+| `pool drain` of an empty node with 128 slices (rules 1 and 3) | 228, 229 and 232 ms | 245, 241 and 240 ms |
 
 ## What no server can decide
 

@@ -103,6 +103,8 @@ A scripted front end replaced a later write in each of four ways. The guest adds
 | Reset its device | No agent has started either copy. |
 | Lost its agent while it ran | The destination is refused, but its guest is then restarted before the source ends. |
 
+QEMU 7.2 with Linux showed the last one too: a block went from round 39 back to round 24. With the fix, it stayed.
+
 The destination sees what it sees after a normal migration, so only the source can be refused.
 
 | Option | Verdict |

@@ -82,7 +82,9 @@ def test_volumes_of_one_name_are_told_apart_and_purged(cluster):
     wait_until(lambda: cluster.get_status()["deleted_bytes"] == 6 * MIB, "the deleted bytes")
     status = cluster.get_status()
     assert (status["volume_count"], status["deleted_volume_count"]) == (0, 3)
-    assert "6 MiB of the pool is held by 3 deleted volumes" in cluster.run_command("status").stdout
+    # A replica that moves after the restart counts twice until its move has ended.
+    wait_until(lambda: "6 MiB of the pool is held by 3 deleted volumes" in cluster.run_command(
+        "status").stdout, "the line of the deleted volumes")
     first_id = cluster.run_query("volume", "list", "--deleted")[0]["id"]
     assert "--id" in cluster.run_command("volume", "undelete", "disk", "--name", "last").stderr
     assert_contents(cluster, "last", contents[-1])

@@ -41,5 +41,3 @@ Costs that follow from the design and break no promise went to the pages on limi
 
 No known seed drains a healthy controller any more. QEMU's migration without an agent is refused by design, but only a real guest would show the stuck disk.
 Stalls under load and evictions on noisy machines depend on CPU time, which the simulator does not charge.
-
-The starvation of [deep clones](seed-failures.md) was left open. It needs `memory_divisor`, which only the simulator sets, and its script fails without the refusals that either proposed fix would remove.

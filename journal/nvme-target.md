@@ -82,13 +82,17 @@ The fuzz target, with I/O, challenges and authentication, ran about 38,000 input
 
 ## Closing the connection of a host that is connecting
 
-On an overloaded machine, an authenticated Linux 6.12 path once did not return within 90 s after its controller's pause. No log of that run was kept, so these causes come from reading the code.
+On an overloaded machine, an authenticated Linux 6.12 path once did not return within 90 s after its controller's pause.
 While Linux connects, it notices a closed connection only when a command times out, after 60 s. The target closed connections in that phase for two reasons.
 
 | Cause | Fix | Test in `NvmeTarget` |
 |---|---|---|
 | A resumed controller accepts the host's queued connection with its old map, and then learns of its eviction. | An association without I/O queues stays open, and answers each command with an error without DNR. | `AnEvictionFailsTheCommandsOfAConnectingHostWithoutDnr` |
 | The keep-alive timeout of 3 s ran during authentication, whose key exchange is slow in an emulated guest. | Until the controller is enabled, the timeout is at least 10 s. | `TheKeepAliveTimeoutStartsWhenTheControllerIsEnabled` |
+
+A Linux 6.12 guest confirmed the first cause. A controller was paused for 9 s, and in four of six rounds again for 2 s just after it had resumed.
+Before the fix, the fourth round's path did not return within 90 s, and the guest logged the timeout of a fabrics command. With it, three rounds had an authentication fail with the new error,
+and all six paths returned within 1.3 s. The second cause comes from reading the code.
 
 A crash in that phase, or an eviction while the I/O queues connect, still costs Linux's timeout.
 

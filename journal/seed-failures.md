@@ -140,7 +140,7 @@ The second cause was wider than clones: a read that waits for a slow disk starve
 reads, and inherited reads pass the count to each ancestor's home. A repetition of the failed hop alone was not built, since a move also drops the request that waits for that hop.
 
 `BacklogCost.QueueOfSecondsDoesNotCollapse` then failed in its control, which disables a rule: that collapse drains the node in 37 of 40 seeds, and seed 1 had been one of
-the others. Controls no longer require that no node is drained. With every rule, that queue of 6 s drains it in 2 of 40 seeds, which is the known issue of links that queue for seconds.
+the others. Controls no longer require that no node is drained or evicted, and still check their history. With every rule, that queue of 6 s drains it in 2 of 40 seeds, which is the known issue of links that queue for seconds.
 
 ### A guest with two paths
 

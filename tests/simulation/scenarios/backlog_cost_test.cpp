@@ -102,7 +102,8 @@ BacklogCost measure_backlog_cost(const BacklogLoad& load, std::string_view disab
                               ((world.get_time() - start_time) / 500.0ms);
     result.step_count = (static_cast<double>(world.get_event_count() - start_count) - idle_count) /
                         load.request_count;
-    if (!disabled_rule.empty()) return;  // The collapse without a rule may also drain a node.
+    // The collapse without a rule may also drain a node.
+    if (!disabled_rule.empty()) return scenario.finish_scenario();
     const MapPointer map = scenario.get_map();
     for (const auto& [id, node] : *map->nodes) {
       Scenario::require(node.is_up && !node.is_draining, "no drain");

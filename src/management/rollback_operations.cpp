@@ -38,6 +38,10 @@ void enforce_rollback_guards(ClusterConnection& connection, const VolumeRollback
   }
   if (!rollback.accept_data_loss) {
     causes += "a rollback discards every write since the snapshot; ";
+    if (std::ranges::any_of(
+            targets, [](const VolumeSnapshot& target) { return target.volume->is_replica; })) {
+      causes += "it makes a replica writable, which ends its replication; ";
+    }
     options.emplace_back("--accept-data-loss");
   }
   if (options.empty()) return;

@@ -267,6 +267,8 @@ def test_the_changes_of_both_sides_are_merged_across_several_listings(link):
     source.create_volume("disk", "1T")
     link.create_schedule("disk")
     snapshot_name = link.run_round()["snapshot"]
+    refusal = target.get_error("volume", "rollback", f"disk@{snapshot_name}")
+    assert "ends its replication" in refusal["message"]
     target.run_command("volume", "rollback", f"disk@{snapshot_name}", "--accept-data-loss")
     # The source's first listing ends after 1,024 extents, within this range.
     target_disk = open_disk(target, "disk")

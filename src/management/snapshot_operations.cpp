@@ -27,6 +27,7 @@ Json describe_snapshot(const ClusterMap& map, const VolumeSnapshot& entry) {
   const Schedule* schedule = map.schedules->find_value(snapshot->schedule_id);
   return {{"name", entry.get_name()},
           {"volume", volume->name},
+          {"volume_id", volume->id},
           {"snapshot", snapshot->name},
           {"state", is_closed(*snapshot) ? state : "creating"},
           {"creation_time", format_wall_time(snapshot->creation_time)},

@@ -230,6 +230,46 @@ def test_console_reports_and_erases_the_marks_of_a_fenced_host(cluster, client, 
     assert client.call_route("POST", "/v1/hosts/web/grants", {"volumes": ["disk"]})["marks"] == []
 
 
+def test_dialog_does_not_change_an_object_that_has_taken_the_name(cluster, client, browser):
+    def swap_volume_names():
+        for name, new_name in (("disk", "temporary"), ("other", "disk"), ("temporary", "other")):
+            client.call_route("POST", f"/v1/volumes/{name}/rename", {"new_name": new_name})
+
+    def replace_snapshot():
+        client.call_route("DELETE", "/v1/snapshots/disk@first")
+        client.call_route("POST", "/v1/snapshots", {"name": "disk@first"})
+
+    def replace_host():
+        client.call_route("DELETE", "/v1/hosts/web")
+        client.call_route("POST", "/v1/hosts", {"name": "web"})
+
+    client.call_route("POST", "/v1/volumes", {"names": ["disk", "other"], "size_bytes": MIB})
+    client.call_route("POST", "/v1/snapshots", {"names": ["disk@first", "other@first"]})
+    client.call_route("POST", "/v1/hosts", {"name": "web"})
+    browser.log_in(client.token)
+    for path, label, replace_object in (("snapshots/disk@first", "Roll back", swap_volume_names),
+                                        ("volumes/disk", "Delete", swap_volume_names),
+                                        ("snapshots/disk@first", "Delete", replace_snapshot),
+                                        ("hosts/web", "Rekey", replace_host)):
+        browser.open_page(path, path.partition("/")[2])
+        browser.click_element(".page-header button", label)
+        replace_object()
+        audit_entry = client.list_items("/v1/audit")[0]
+        browser.submit_dialog()
+        browser.wait_for_text(ALERT, "was replaced after this page was loaded")
+        assert client.list_items("/v1/audit")[0] == audit_entry
+        browser.click_element("dialog button", "Cancel")
+
+
+def test_failures_that_the_map_cannot_record_are_shown(cluster, client, browser):
+    browser.log_in(client.token)
+    browser.wait_for_text(".usage", "usable")
+    cluster.kill_nodes("etcd-1")
+    cluster.kill_nodes(*cluster.get_node_names("pool"))
+    browser.wait_for_text(".summary", "Copies may be missing")
+    browser.wait_for_texts(".usage", ["Unknown"])
+
+
 def test_capacity_has_a_trend_and_a_forecast(cluster, client, browser):
     create_filled_volume(cluster, "disk", 4 * MIB, "write-through")
     key = "capacity_" + client.call_route("GET", "/v1/identity")["cluster_id"]
@@ -342,3 +382,6 @@ def test_console_shows_outages_and_a_loss(cluster, client, browser):
     browser.wait_for_text("#risks code", "symblock recover")
     browser.open_page("volumes", "Volumes")
     browser.wait_for_texts("td .badge", ["lost data"])
+    browser.wait_for_text(".load-time", "As of ")
+    cluster.run_command("recover", "disk", "--accept-data-loss")
+    browser.wait_for_texts("td .badge", ["detached"])

@@ -26,11 +26,14 @@ function removeDensestSample(samples) {
   samples.splice(gaps.indexOf(Math.min(...gaps)) + 1, 1);
 }
 
+// Without an answer from a pool node, used_bytes is 0.
+export const hasPoolUsage = status =>
+  status.pool_nodes.some(node => node.capacity_bytes > 0 && node.replica_slices > 0);
+
 export function recordCapacity(status) {
   const samples = loadCapacitySamples();
-  // Without an answer from a pool node, used_bytes is 0, and during a rebuild it is too high.
-  const isKnown = status.slices.pool_degraded === 0 &&
-    status.pool_nodes.some(node => node.state === "up" && node.replica_slices > 0);
+  // During a rebuild, used_bytes is too high.
+  const isKnown = status.slices.pool_degraded === 0 && hasPoolUsage(status);
   if (!isKnown || Date.now() - samples.at(-1)?.x < SAMPLE_INTERVAL_MS) return;
   samples.push({x: Date.now(), y: status.used_bytes});
   if (samples.length > MAX_SAMPLE_COUNT) removeDensestSample(samples);

@@ -3,7 +3,7 @@
 import {callApi} from "../login/api.js";
 import {createPlaceholder, createTable} from "./components.js";
 import {createElement, setChildren} from "./dom.js";
-import {formatCount, formatSentence} from "./format.js";
+import {formatCount, formatDateTime, formatSentence} from "./format.js";
 import {reloadData, watchReloads} from "./router.js";
 
 const PAGE_SIZE = 50;
@@ -11,6 +11,9 @@ const SEARCH_DELAY_MS = 200;
 const NAME_SEARCH = {name: "search", label: "Search by name"};
 
 export const createRefreshButton = () => createElement("button", {click: reloadData}, "Refresh");
+
+const createLoadTime = () =>
+  createElement("small.load-time", `As of ${formatDateTime(Date.now())}`);
 
 // Returns a function of a path and parameters, which shows only the latest call's response.
 function createLoader(container, render) {
@@ -33,7 +36,7 @@ function createLoader(container, render) {
 // `lists` are shown below the object, as long as it exists.
 export function createObjectView(signal, path, render, lists = []) {
   const container = createElement("div.stack");
-  const load = createLoader(container, object => [render(object), lists]);
+  const load = createLoader(container, object => [render(object), createLoadTime(), lists]);
   watchReloads(signal, () => load(path));
   return container;
 }
@@ -77,7 +80,7 @@ export function createListView(signal, options) {
   const load = createLoader(container, page => [
     createTable(columns, page.items,
                 inputs.some(input => input.value) ? "Nothing matches the search." : emptyText),
-    (page.next !== null || cursors.length > 1) && createPager(page)]);
+    (page.next !== null || cursors.length > 1) && createPager(page), createLoadTime()]);
   watchReloads(signal, () => loadPage(cursors));
   const handleInput = () => {
     clearTimeout(searchTimer);

@@ -16,7 +16,7 @@ import {createNodesPage} from "./pages/nodes.js";
 import {createSchedulesPage} from "./pages/schedules.js";
 import {createSnapshotPage, createSnapshotsPage} from "./pages/snapshots.js";
 import {createVolumePage, createVolumesPage} from "./pages/volumes.js";
-import {getLocation} from "./router.js";
+import {getLocation, reloadData} from "./router.js";
 import {getStateTone} from "./status-changes.js";
 
 // Each has its label, its page, and optionally the page of one of its objects.
@@ -37,6 +37,7 @@ const content = createElement("div.stack");
 const healthLink = createElement("a", {id: "health", href: "#/overview"});
 const failureNotice = createElement("p.notice.critical", {id: "failure", role: "alert"});
 let pageController = null;
+let lastHealthKey = null;
 
 function showPage() {
   const {collection, name} = getLocation();
@@ -62,6 +63,14 @@ function showHealth({status, failure, statusTime}) {
     " Check the API process, the controllers and etcd."]);
 }
 
+// Otherwise an open page would not show that its volume has lost data.
+function reloadAtHealthChange({status, failure}) {
+  if (!status && !failure) return;
+  const key = status ? `${status.health}/${status.slices.lost}` : "unreachable";
+  if (key !== (lastHealthKey ?? key)) reloadData();
+  lastHealthKey = key;
+}
+
 export function startConsole(identity) {
   setIdentity(identity);
   document.body.append(
@@ -80,5 +89,6 @@ export function startConsole(identity) {
   addEventListener("hashchange", showPage);
   showPage();
   watchCluster(undefined, showHealth);
+  watchCluster(undefined, reloadAtHealthChange);
   startMonitor();
 }

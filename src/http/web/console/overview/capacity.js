@@ -1,6 +1,6 @@
 // The pool's use, and its trend.
 
-import {computeGrowth, loadCapacitySamples} from "../capacity-history.js";
+import {computeGrowth, hasPoolUsage, loadCapacitySamples} from "../capacity-history.js";
 import {createCard, createMeter, createPlaceholder, createProperties} from "../components.js";
 import {createElement, patchChildren} from "../dom.js";
 import {formatDuration, formatPercent, formatSize} from "../format.js";
@@ -45,8 +45,9 @@ export function createCapacityCard(signal) {
     signal, {series: [{label: "Used", color: "violet"}], formatValue: formatSize, isBinary: true});
   watchCluster(signal, ({status}) => {
     const samples = loadCapacitySamples();
-    patchChildren(usage, status ? createUsage(status) : createPlaceholder("Unknown"));
-    patchChildren(trend, status && describeTrend(samples, status));
+    const isKnown = status && hasPoolUsage(status);
+    patchChildren(usage, isKnown ? createUsage(status) : createPlaceholder("Unknown"));
+    patchChildren(trend, isKnown && describeTrend(samples, status));
     chart.showPoints([samples]);
   });
   return createCard("Capacity", trend, createElement("div.capacity", usage, chart.element));

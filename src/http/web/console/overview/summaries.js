@@ -29,6 +29,13 @@ function summarizeSafety(status) {
       slices.pool_degraded > 0 &&
         `Too few pool replicas in ${formatQuantity(slices.pool_degraded, "slice")}.`]];
   }
+  // The counts come from the map, which cannot record a failure without etcd.
+  const silentCount = [...status.controllers, ...status.pool_nodes]
+    .filter(node => node.state === "unresponsive").length;
+  if (silentCount > 0) {
+    return ["warning", "Copies may be missing",
+            `No answer from ${formatQuantity(silentCount, "node")}.`];
+  }
   return [tone, health === "ok" ? "Fully redundant" : "Needs attention",
           `All ${formatCount(slices.total)} slices have a mirror and ${status.pool_replicas} ` +
           "pool replicas."];

@@ -5,6 +5,7 @@ import {createActionColumn} from "../actions.js";
 import {createLink} from "../components.js";
 import {createListView} from "../data-views.js";
 import {parseNames} from "../format.js";
+import {checkVolume} from "./volume-actions.js";
 
 export const ERASE_MARKS_FIELD = {
   name: "detach", type: "checkbox", isOptional: true,
@@ -26,7 +27,7 @@ const grantVolumes = (host, volumes, {mode, snapshots, detach}) =>
   callApi("POST", encodePath`hosts/${host}/grants`, {volumes, mode, snapshots, detach});
 
 export const GRANT_TO_HOST = {
-  label: "Grant",
+  label: "Grant", checkObject: checkVolume,
   describeDialog: volume => ({
     title: `Grant ${volume.name} to a host`,
     fields: [{name: "host", label: "Host"}, ...ACCESS_FIELDS],

@@ -1,11 +1,14 @@
 // What can be done with a host.
 
 import {callApi, createObject, encodePath} from "../../login/api.js";
+import {createReplacementCheck} from "../actions.js";
 import {openSecretDialog} from "../dialog.js";
 import {openPage} from "../router.js";
 import {ERASE_MARKS_FIELD} from "./grants.js";
 
 const getHostPath = host => encodePath`hosts/${host.name}`;
+// A fence has no check, because it is urgent and can be undone.
+const checkHost = createReplacementCheck(getHostPath, ["key_version"]);
 
 function showClientFile({name, client_file_text: text}) {
   openPage("hosts", name);
@@ -36,7 +39,7 @@ const FENCE_HOST = {
 };
 
 const UNFENCE_HOST = {
-  label: "Unfence", isAvailable: host => host.state === "fenced",
+  label: "Unfence", isAvailable: host => host.state === "fenced", checkObject: checkHost,
   describeDialog: host => ({
     title: `Unfence ${host.name}`,
     risk: "The host can write to its volumes again. If another host has taken over, first stop " +
@@ -47,7 +50,7 @@ const UNFENCE_HOST = {
 };
 
 const REKEY_HOST = {
-  label: "Rekey", style: "critical",
+  label: "Rekey", style: "critical", checkObject: checkHost,
   describeDialog: host => ({
     title: `Replace the key of ${host.name}`,
     risk: "The old key is revoked at once, so the host's I/O fails until it has the new file.",
@@ -58,7 +61,7 @@ const REKEY_HOST = {
 };
 
 const DELETE_HOST = {
-  label: "Delete", style: "critical",
+  label: "Delete", style: "critical", checkObject: checkHost,
   describeDialog: host => ({
     title: `Delete ${host.name}`,
     risk: "Its key and all its grants are revoked. The volumes are kept.",

@@ -1,14 +1,17 @@
 // What can be done with a snapshot.
 
 import {callApi, createObject, encodePath} from "../../login/api.js";
+import {createReplacementCheck} from "../actions.js";
 import {formatDateTime} from "../format.js";
 import {getLocation, openPage} from "../router.js";
 
 const getSnapshotPath = snapshot => encodePath`snapshots/${snapshot.name}`;
+const checkSnapshot =
+  createReplacementCheck(getSnapshotPath, ["volume_id", "cut_version", "creation_time"]);
 const isCreated = snapshot => snapshot.state !== "creating";
 
 const CLONE_SNAPSHOT = {
-  label: "Clone", isAvailable: isCreated,
+  label: "Clone", isAvailable: isCreated, checkObject: checkSnapshot,
   describeDialog: snapshot => ({
     title: `Clone ${snapshot.name}`,
     text: "A clone is a writable volume that shares the snapshot's blocks.",
@@ -20,6 +23,7 @@ const CLONE_SNAPSHOT = {
 
 const HOLD_SNAPSHOT = {
   label: "Hold", isAvailable: snapshot => isCreated(snapshot) && !snapshot.is_held,
+  checkObject: checkSnapshot,
   describeDialog: snapshot => ({
     title: `Hold ${snapshot.name}`,
     text: "A held snapshot cannot be deleted until it is released.",
@@ -28,7 +32,7 @@ const HOLD_SNAPSHOT = {
 };
 
 const RELEASE_SNAPSHOT = {
-  label: "Release", isAvailable: snapshot => snapshot.is_held,
+  label: "Release", isAvailable: snapshot => snapshot.is_held, checkObject: checkSnapshot,
   describeDialog: snapshot => ({
     title: `Release ${snapshot.name}`,
     risk: "It can then be deleted, also by its schedule.",
@@ -37,7 +41,7 @@ const RELEASE_SNAPSHOT = {
 };
 
 const ROLL_BACK = {
-  label: "Roll back", style: "critical", isAvailable: isCreated,
+  label: "Roll back", style: "critical", isAvailable: isCreated, checkObject: checkSnapshot,
   describeDialog: snapshot => ({
     title: `Roll ${snapshot.volume} back to ${snapshot.snapshot}`,
     risk: `Every write to ${snapshot.volume} since ${formatDateTime(snapshot.creation_time)} is ` +
@@ -54,6 +58,7 @@ const ROLL_BACK = {
 
 const DELETE_SNAPSHOT = {
   label: "Delete", style: "critical", isAvailable: snapshot => !snapshot.is_held,
+  checkObject: checkSnapshot,
   describeDialog: snapshot => ({
     title: `Delete ${snapshot.name}`,
     risk: "A deleted snapshot cannot be restored, so the volume can no longer return to it.",

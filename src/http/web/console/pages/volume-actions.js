@@ -1,6 +1,7 @@
 // What can be done with a volume.
 
 import {callApi, createObject, encodePath} from "../../login/api.js";
+import {createReplacementCheck} from "../actions.js";
 import {formatExactSize, formatSize, parseSize} from "../format.js";
 import {openPage} from "../router.js";
 
@@ -14,6 +15,7 @@ const POLICY_FIELD = {
 };
 
 const getVolumePath = volume => encodePath`volumes/${volume.name}`;
+export const checkVolume = createReplacementCheck(getVolumePath, ["id"]);
 
 export const CREATE_VOLUME = {
   label: "Create volume", style: "primary",
@@ -31,7 +33,7 @@ export const CREATE_VOLUME = {
 };
 
 export const TAKE_SNAPSHOT = {
-  label: "Take snapshot",
+  label: "Take snapshot", checkObject: checkVolume,
   describeDialog: volume => ({
     title: `Take a snapshot of ${volume.name}`,
     fields: [
@@ -42,7 +44,7 @@ export const TAKE_SNAPSHOT = {
 };
 
 const RESIZE_VOLUME = {
-  label: "Resize",
+  label: "Resize", checkObject: checkVolume,
   describeDialog: volume => ({
     title: `Resize ${volume.name}`,
     text: `It has ${formatSize(volume.size_bytes)}, and can never shrink.`,
@@ -54,7 +56,7 @@ const RESIZE_VOLUME = {
 };
 
 const SET_LIMITS = {
-  label: "Set limits",
+  label: "Set limits", checkObject: checkVolume,
   describeDialog: volume => ({
     title: `Set the limits of ${volume.name}`,
     text: "Requests above a limit wait. An empty field means no limit.",
@@ -71,7 +73,7 @@ const SET_LIMITS = {
 };
 
 const SET_POLICY = {
-  label: "Set policy",
+  label: "Set policy", checkObject: checkVolume,
   describeDialog: volume => ({
     title: `Set the policy of ${volume.name}`,
     risk: "The policy decides what a power failure loses. Choose battery-backed only if a UPS " +
@@ -82,7 +84,7 @@ const SET_POLICY = {
 };
 
 const RENAME_VOLUME = {
-  label: "Rename",
+  label: "Rename", checkObject: checkVolume,
   describeDialog: volume => ({
     title: `Rename ${volume.name}`,
     text: "Open connections keep working. New ones need the new name.",
@@ -94,7 +96,7 @@ const RENAME_VOLUME = {
 };
 
 const DELETE_VOLUME = {
-  label: "Delete", style: "critical",
+  label: "Delete", style: "critical", checkObject: checkVolume,
   describeDialog: volume => ({
     title: `Delete ${volume.name}`,
     risk: "Every host loses its grant of this volume. It can be restored for 24 hours, unless " +

@@ -16,7 +16,7 @@ function createStateBadge(volume) {
   if (volume.is_rolling_back) return createBadge("warning", "rolling back");
   if (volume.throttled_percent > 0) return createBadge("warning", "throttled");
   return volume.attached_hosts.length > 0 ?
-    createBadge("good", "attached") : createBadge("neutral", "ready");
+    createBadge("good", "attached") : createBadge("neutral", "detached");
 }
 
 const formatLimits = volume => [

@@ -47,6 +47,10 @@ MemoryBudget::MemoryBudget(MemoryBudgetHandler& handler, uint32_t divisor) : han
   if (is_rule_enabled("leave_memory_for_largest_request")) {
     Pool& pool = get_pool(MemoryClass::kForwarded);
     pool.shared_size = pool.limit - kMaxRequestSize / divisor;
+    // `divisor` does not shorten the parts.
+    Pool& parts = get_pool(MemoryClass::kPart);
+    parts.shared_size = std::min(parts.shared_size,
+                                 parts.limit - std::min<uint64_t>(parts.limit, kExtentSize));
   }
   // A reservation holds its memory for a round trip, and a small request for far less. With all of
   // the class reserved, every request would become a ticket, and those would reserve it again.

@@ -49,8 +49,8 @@ MemoryBudget::MemoryBudget(MemoryBudgetHandler& handler, uint32_t divisor) : han
     pool.shared_size = pool.limit - kMaxRequestSize / divisor;
     // `divisor` does not shorten the parts.
     Pool& parts = get_pool(MemoryClass::kPart);
-    parts.shared_size = std::min(parts.shared_size,
-                                 parts.limit - std::min<uint64_t>(parts.limit, kExtentSize));
+    parts.shared_size =
+        std::min(parts.shared_size, parts.limit - std::min<uint64_t>(parts.limit, kExtentSize));
   }
   // A reservation holds its memory for a round trip, and a small request for far less. With all of
   // the class reserved, every request would become a ticket, and those would reserve it again.

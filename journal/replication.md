@@ -11,7 +11,7 @@ that nobody else writes it, and what an interrupted round has left in it.
 |---|---|---|
 | Where is the state? | Only in the names of snapshots, or in map fields | Four fields. The plan was to need none. But a closed volume cannot get a named snapshot, so the replica would have to be opened before each cut, and a host's write in that moment would enter the snapshot unseen. |
 | What excludes hosts and other replicators? | A grant, a session, or the closed state of a rollback | The last. It already fails older handles, undoes their writes across slices, and is simulated. A failover is then an ordinary rollback, and the data path is unchanged. |
-| Which volumes are copies of each other? | Equal names, or an origin | The cluster and the ID of the first volume. It is the same in both directions, and survives a rename. Two snapshots of such volumes are equal if one is replicated, and their names and times in nanoseconds are equal. |
+| Which volumes are copies of each other? | Equal names, or an origin | The cluster, its map history and the ID of the first volume. It is the same in both directions, and survives a rename. Without the history, a failback overwrote an unrelated volume of a cluster that was set up anew from its old files. A volume that is no replica also needs its source's name, because a failback overwrote one that was renamed to keep it. Two snapshots of such volumes are equal if one is replicated, and their names and times in nanoseconds are equal. |
 | What does a round rewrite? | The source's diff, or also the target's | Both. A block that an interrupted round wrote may be absent from the source's next diff, once it is trimmed and its tombstone collected. So each round first snapshots the replica. The same rule covers a loss of the target's caches and a failback. It costs a second cut. |
 | When is a group complete? | At its cut, or at a later commit | At a commit after it is durable. A loss of caches removes single volumes from a cached snapshot. Older groups are deleted by that same map version. |
 | How is the base held? | `snapshot hold`, or a hold in the schedule | One hold for each target. The user's hold is one bit, so a backup script and two replicators would release each other's. |

@@ -45,6 +45,7 @@ void add_replicate_command(CLI::App& root, CommandOptions& client) {
       .add_option("--snapshot", replication.snapshot_name,
                   "Send this snapshot of all the schedule's volumes instead")
       ->type_name("NAME")
+      ->check([](const std::string& name) { return name.empty() ? "the name is empty" : ""; })
       ->needs(once);
   command
       .add_flag("--accept-data-loss", replication.accept_data_loss,

@@ -126,6 +126,13 @@ class ReplicationPlanner {
   void choose_base(VolumePair& pair) {
     const Volume& target = *pair.target;
     if (!target.is_replica) {
+      // The options apply to the names that the operator knows from the schedule.
+      if (replication_.accept_data_loss && target.name != pair.source->name) {
+        throw CommandError(EEXIST,
+                           "target volume '{0}' is the copy of '{1}', but is not a replica and has "
+                           "another name; to overwrite it anyway, rename it to '{1}'",
+                           target.name, pair.source->name);
+      }
       refuse_without_acceptance(pair, "is not a replica, so hosts may have written it");
     }
     const auto& sources = source_snapshots_[pair.source->id];

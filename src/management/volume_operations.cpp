@@ -36,9 +36,12 @@ Json describe_throttling(const Volume& volume, VolumeUsage& usage) {
 }
 
 Json describe_failover_snapshot(const ClusterMap& map, const Volume& volume) {
-  if (!volume.is_replica) return {};
+  if (volume.rollback_version == 0) return {};
   const VolumeSnapshot entry = find_snapshot(map, volume.id, volume.rollback_cut_version);
-  return entry.snapshot != nullptr ? Json(entry.get_name()) : Json();
+  // An interrupted failover has ended the volume's time as a replica, and must be repeated.
+  const bool is_shown =
+      entry.snapshot != nullptr && (volume.is_replica || entry.snapshot->is_replicated);
+  return is_shown ? Json(entry.get_name()) : Json();
 }
 
 Json describe_volume(const ClusterMap& map, const Volume& volume, const HealthSummary& summary,

@@ -77,8 +77,10 @@ void delete_excess_snapshots(MapEditor& editor, std::span<const ReplicaChange> r
 }  // namespace
 
 VolumeOrigin get_volume_origin(const ClusterMap& map, const Volume& volume) {
-  return volume.origin.volume_id != 0 ? volume.origin
-                                      : VolumeOrigin{map.settings.cluster_id, volume.id};
+  if (volume.origin.volume_id != 0) return volume.origin;
+  // A cluster that is set up anew from its old files has the same cluster_id, and reuses volume
+  // IDs.
+  return {map.settings.cluster_id ^ map.settings.history_id, volume.id};
 }
 
 Result<void> hold_replicated_snapshots(MapEditor& editor, std::string_view schedule_name,

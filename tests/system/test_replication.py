@@ -5,10 +5,12 @@ import errno
 import os
 import random
 import re
+import shutil
 import signal
 import struct
 import subprocess
 import threading
+import time
 from pathlib import Path
 
 import nbd
@@ -113,8 +115,14 @@ def list_snapshot_names(cluster, volume_name):
     return [row["snapshot"] for row in cluster.run_query("snapshot", "list", volume_name)]
 
 
+def link_client_files(directory, main, standby):
+    for name, cluster in (("main.toml", main), ("standby.toml", standby)):
+        (directory / name).unlink(missing_ok=True)
+        (directory / name).symlink_to(cluster.config_path)
+
+
 def run_documented_commands(text, directory):
-    """`directory` has the client files main.toml and standby.toml."""
+    """`directory` has been passed to link_client_files."""
     [block] = [block for block in re.findall(r"```sh\n(.*?)```", PAGE_PATH.read_text(), re.DOTALL)
                if text in block]
     return run_tool("bash", "-e", "-o", "pipefail", "-c", block, cwd=directory,
@@ -158,8 +166,7 @@ def run_dependent_writes(cluster):
 
 def test_failover_and_failback_under_load_and_through_crashes(start_cluster, scratch_directory):
     main, standby = start_cluster(), start_cluster(destage_age=LONG_DESTAGE_AGE)
-    (scratch_directory / "main.toml").symlink_to(main.config_path)
-    (scratch_directory / "standby.toml").symlink_to(standby.config_path)
+    link_client_files(scratch_directory, main, standby)
     link = Link(main, standby)
     create_filled_volume(main, "data", 16 * MIB + 512)
     create_filled_volume(main, "log", 4 * MIB)
@@ -230,12 +237,74 @@ def test_failover_and_failback_under_load_and_through_crashes(start_cluster, scr
     assert link.get_error()["code"] == "permission_denied"
     open_disk(standby, "data").write(os.urandom(MIB), 5 * MIB)
     final_data = {name: read_export(standby, name) for name in ("data", "log")}
-    output = run_documented_commands("--snapshot switch", scratch_directory)
+    output = run_documented_commands("snapshot=switch", scratch_directory)
     assert re.search(r"^copied +1(\.0+)? MiB$", output, re.MULTILINE), output
     for name, data in final_data.items():
         assert_contents(main, name, data)
     overwrite_volume(main, "log")
     assert link.send_snapshot("last")["copied_bytes"] <= 4 * MIB
+
+
+def test_repeated_planned_failovers_lose_no_write(link, scratch_directory):
+    for name in ("data", "log"):
+        link.source.create_volume(name, MIB)
+    link.create_schedule("data", "log")
+    link.run_round()
+    for _ in range(2):
+        second = int(time.time())
+        wait_until(lambda: int(time.time()) != second, "another snapshot name")
+        data = overwrite_volume(link.source, "data")
+        link = Link(link.target, link.source)
+        link.create_schedule("data", "log")
+        link_client_files(scratch_directory, main=link.source, standby=link.target)
+        run_documented_commands("snapshot=switch", scratch_directory)
+        assert_contents(link.source, "data", data)
+        assert link.target.run_query("volume", "show", "data")["is_replica"]
+
+
+def test_a_failback_overwrites_no_volume_of_another_name(link):
+    main, standby = link.source, link.target
+    create_filled_volume(main, "disk", MIB)
+    link.create_schedule("disk")
+    link.send_snapshot("first")
+    standby.run_command("volume", "rollback", "disk@first", "--accept-data-loss")
+    reverse_link = Link(standby, main)
+    reverse_link.create_schedule("disk")
+    data = overwrite_volume(main, "disk")
+    main.run_command("volume", "rename", "disk", "kept")
+    assert "rename it to 'disk'" in reverse_link.get_error("--accept-data-loss",
+                                                           "--detach")["message"]
+    assert_contents(main, "kept", data)
+
+    # The cluster is set up anew from its files, and its first volume gets the ID of "disk".
+    main.destroy()
+    for name in main.get_node_names("controller"):
+        shutil.rmtree(main.directory / name)
+    main.start()
+    data = create_filled_volume(main, "unrelated", MIB)
+    reverse_link.send_snapshot("second", "--accept-data-loss", "--detach")
+    assert_contents(main, "unrelated", data)
+
+
+def test_an_interrupted_failover_still_names_its_snapshot(link):
+    target = link.target
+    data = create_filled_volume(link.source, "disk")
+    link.create_schedule("disk")
+    link.send_snapshot("first")
+    target.run_command("volume", "rollback", "disk@first", "--accept-data-loss")
+    assert get_failover_snapshot(target, "disk") is None
+    overwrite_volume(target, "disk")
+    link.run_round("--snapshot", "first", "--accept-data-loss", "--detach")
+    arguments = ["volume", "rollback", "disk@first", "--accept-data-loss"]
+    set_bandwidth(target, "disk", SLOW_BANDWIDTH)
+    with subprocess.Popen([find_binary(), *arguments], env=target.get_environment()) as process:
+        wait_until(lambda: target.run_query("volume", "show", "disk")["is_rolling_back"],
+                   "the failover to begin")
+        process.kill()
+    assert get_failover_snapshot(target, "disk") == "disk@first"
+    set_bandwidth(target, "disk", 0)
+    target.run_command(*arguments)
+    assert_contents(target, "disk", data)
 
 
 def test_an_interrupted_round_resumes_toward_a_newer_snapshot(link):
@@ -364,6 +433,7 @@ def test_guards_protect_the_target(library, link):
     assert Link(source, source).get_error()["code"] == "invalid_argument"
     assert link.get_error("--config", source.create_host("web"))["code"] == "permission_denied"
     assert source.get_error(*link.arguments, "--accept-data-loss", expected_status=2)
+    assert source.get_error(*link.arguments, "--once", "--snapshot", "", expected_status=2)
     assert link.get_error("--accept-data-loss", "--detach")["code"] == "already_exists"
     target.run_command("volume", "rename", "disk", "unrelated")
     link.send_snapshot("first")

@@ -97,8 +97,9 @@ class Machine:
         status = self.try_query("status")
         if not status or any(status["slices"][key] for key in UNHEALTHY_SLICE_KEYS):
             return False
-        states = [node["state"] for node in status["controllers"] + status["pool_nodes"]]
-        return states.count("up") == 2 * self.scenario.storage_count
+        # A node that is drained as slow may stay so for minutes.
+        nodes = status["controllers"] + status["pool_nodes"]
+        return sum(node["state"] != "down" for node in nodes) == 2 * self.scenario.storage_count
 
     def find_start_time(self) -> int | None:
         """Ignores a start time that has passed: the previous run's cluster may still answer."""
@@ -203,7 +204,8 @@ class Machine:
             bench = subprocess.run(
                 [find_binary(), "bench", *self.scenario.workload_options.split(), "--part",
                  str(part_index), str(self.scenario.host_count), f"--start-time={start_time}",
-                 f"--duration={self.scenario.duration_seconds}", "--threads=2", "--warmup=0",
+                 f"--duration={self.scenario.duration_seconds}", "--warmup=0",
+                 f"--threads={self.scenario.host_thread_count}",
                  "--history", history_path, "--read-back", "--json", "--progress=json",
                  *self.scenario.bench_options.split()],
                 env=self.environment, stdout=subprocess.PIPE, stderr=log, text=True,

@@ -11,6 +11,7 @@ class Scenario:
     prefill_seconds: int
     duration_seconds: int
     workload_options: str = "--workload=vireo --log-volume=log"
+    host_thread_count: int = 2
     cache_size: str = "2G"
     pool_capacity: str = "44G"
     destage_age: str = "30s"
@@ -35,10 +36,10 @@ SCENARIOS = {
         cache_size="5G", destage_age="1h", domain_count=4, power_loss_second=12,
         read_back_seconds=30),
     "power-loss-128": Scenario(
-        storage_count=128, host_count=64, prefill_seconds=60, duration_seconds=70,
+        storage_count=128, host_count=64, prefill_seconds=65, duration_seconds=55,
         bench_options="--rate 320000 --volumes 128 --set data_size=126G",
-        cache_size="5G", destage_age="1h", domain_count=4, power_loss_second=32,
-        read_back_seconds=30),
+        cache_size="5G", destage_age="1h", domain_count=4, power_loss_second=20,
+        read_back_seconds=35, host_thread_count=1),
     "databases-32": Scenario(
         storage_count=32, host_count=16, prefill_seconds=15, duration_seconds=40,
         workload_options="--workload=vireo-databases",

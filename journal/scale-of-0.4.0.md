@@ -8,8 +8,8 @@ One machine cannot answer these: 256 nodes need more than its cores when idle, s
 2. Do they keep serving when a quarter of the machines lose power with 60 GB dirty: a stall of at most 2 s, and redundant in 30 s?
 3. Do they serve `vireo-databases`, whose hosts flush every volume once a second, through the power loss of one machine?
 
-The first series answered the first two with no, and had no flushes. Its last corrections ran only with 32 controllers, where the log is
-2.4 shares and not 9.6, so a second series asks all three of 128 controllers again. [Scaling](../docs/scaling.md) has the method and the figures. Every row below is one run.
+The first two answers are no, and the third is open. [Scaling](../docs/scaling.md) has the method and the final figures. Every row below is one run.
+The first series had no flushes, and its last corrections ran only with 32 controllers. So a [second series](#the-second-series) asked again.
 
 ## One machine
 
@@ -67,12 +67,92 @@ seconds, though, and the moves cost more than they gained. The commit "Give shar
 The tunnels limit the rest. With 600 hosts, a link between a host and a shard has 22 requests per second, so nothing is batched. At 16,000 ops/s even the median controller's requests
 took 50 ms with its shard half busy, which makes about 2.1 million the most for 128 of these machines. With 40 hosts, one served 28,000.
 
+## The second series
+
+256 machines could not be had, so 64 host machines replaced 125, with the same number of requests in flight. In the runs with 128 controllers, a temporary
+patch of the library printed the sends, challenges and replies of requests that took more than 1.5 s.
+
+| Build | Load | Result |
+|---|---|---|
+| Before the two changes below | Saturation, 128 controllers | 1.61 million ops/s from 30 s. Balance 1.10 to 1.35. One machine evicted, 0.13 s into the load. |
+| With the common peak latency | `vireo-databases` at 320,000 ops/s, 128 controllers; a quarter lose power | Flushes had a median of 380 ms, and waited for up to 12 s before the failure. The eviction took 1.7 s and three versions. Requests still waited 8.6 s after it, when the load ended. One machine was evicted as silent during the start. |
+| With both | Power loss, 128 controllers, 320,000 ops/s, 128 GB dirty | Evicted after 0.6 s. Longest wait 7.3 s, after 37 s. Redundant after 32 s. No running machine evicted. |
+
+Every history passed its check.
+
+### The long waits of the log's writes
+
+The guess was starvation in the home, by challenges or by moves. The traces show neither. A typical write of 6.2 s waited 6.16 s in its host for its flow's credit, and
+was answered 80 ms after it was sent. A closed loop's 1,024 requests per thread collect in its slowest flow. That is back-pressure, and nothing was changed.
+
+### The pause timeout
+
+A controller derived it from its own four mirrors in the last 2.5 to 5 s. The longest pause among 128 machines exceeds that sample far more often than among 8,
+and one partner with a short timeout is enough for an eviction.
+
+| Option | Verdict |
+|---|---|
+| A minimum that grows with the node count | Not built. It also slows the takeovers of a large cluster on quiet machines. |
+| The cluster's highest latency | Not built. One noisy machine would slow every takeover, also with 8 controllers. |
+| The latency that nine controllers have each seen in 30 to 60 s | Chosen. That is more than a machine and its partners, and clusters of up to 8 controllers are unchanged. The planner already had the samples. |
+
+`SlowNode.PausesOfManyControllersLengthenEveryPauseTimeout` fails without it. The pause timeout then evicted nobody in about 7 minutes with 128 controllers, part of them idle, against
+about once per run. None of that time was at saturation, but 2 minutes with 32 controllers were. On these machines the rule raises the timeout to T, which is
+its cost: one machine's power loss was detected after 0.46 to 0.51 s.
+
+### Flushes
+
+One flush per second made no [sole writer](sole-writers.md), so each of 3,000 flushes per second asked 128 controllers, and waited for the slowest. A storage machine received
+16,600 packets per second for 2,560 requests. The threshold of 8 flushes per second had been chosen with [2 or 3 controllers](database-workload.md). A flush now counts once per 8 controllers.
+
+`databases-32` has as many flush messages per controller. Both runs used the same machines, one after the other.
+
+| | Full flushes | Sole writers |
+|---|---|---|
+| Packets per second into the median storage machine | 17,000 | 12,100 |
+| Flushes: median, p99 | 62 ms, 537 ms | 19 ms, 357 ms |
+| Reads and writes: median, p99 | 13 ms, 241 ms | 7.6 ms, 124 ms |
+| Longest wait | 1.1 s | 0.9 s |
+
+These volumes have two extents. A volume with more than 32 written extents per flush gains nothing.
+
+### Fewer packets did not raise the rate
+
+At saturation, the median storage machine receives 2.2 packets per operation, and its mirror's round trip grows from 3.5 to 25 ms. The guess was that fewer packets would give up to
+1.5 times the rate. 32 controllers changed their transport every 5 s within one run, so all rows have the same machines.
+
+| Transport | Packets in per operation | k ops/s in each phase | Mean |
+|---|---|---|---|
+| Unchanged | 2.40 | 512, 391, 503, 528 | 483 |
+| Mirror links on TCP | 2.07 | 579, 368, 428, 308 | 421 |
+| Hosts keep datagrams above 25 ms | 2.21 | 569, 474, 581, 431 | 514 |
+| Both | 1.86 | 332, 459, 574, 485 | 463 |
+| Everything on TCP | 2.03 | 538, 488, 433, 530, 313 | 460 |
+
+The differences are within the noise, and the switches were not committed. The dips come with the drain of a slow machine, or with the return of one. The best phase had 18,200 ops/s per
+controller, which would be 2.3 million for 128. So this build cannot reach 2.5 million on these machines with any of these transports.
+
+### What limits the power loss
+
+The median request took 50 to 90 ms from 3 to 7 s after the failure, against 5 ms before it. Five controllers had half of the traced waits. Their machines received 50 to 135 MB/s, and
+their requests spent up to 1.3 s in the shard on average, although three of them had little steal time. The traces do not separate the mirror links from the write-through.
+Copies slow down with the event loop's input delay, and these shards were a quarter busy. So, from the code, nothing slowed the copies.
+
+Pacing them by the mirror links' round trip was not built. It would trade one target for the other: 64 GB through 96 tunnels already took 17 s for 95%. The last 250 MB were on
+one machine with 40% steal time, which sent 15 MB/s.
+
+### Mistakes
+
+They cost the second saturation run and `databases-128`.
+
+- Three scenarios ran in a row without a barrier. The hosts finished first, and took the previous cluster's start time. That made the second row above, in place of two planned runs.
+  `scale_check` now ignores a start time that has passed.
+- A power-loss run was killed at a timeout that was too short, with its results. Its nodes kept their ports, and the two runs that were queued behind it never started. It had probably waited
+  for a node that was drained as slow, which `scale_check` no longer does.
+
 ## Left
 
-- The pause timeout of 62 ms evicts about one running machine per run, mostly while it is idle or the load starts.
-- At saturation, single writes to the log wait for up to 28 s. The cause is not known.
-- The balancer copies up to 3 GB/s of large slices after the log's start, and never stops moving slices at saturation.
+- Copies do not yield to requests on a congested link.
+- Saturation and flushes have not run on 128 controllers with the two changes. `power-loss-32` has not run with 16 host machines.
+- The balancer copies up to 2.8 GB/s of large slices after the log's start, and never stops moving slices at saturation.
 - Admin requests do not back off. 125 load generators that start together cause up to 1,900 appends per second for 4 s.
-- No run on separate machines had flushes. The one that was planned did not start.
-
-Two questions for 32 controllers: does another choice between datagrams and TCP raise the rate, and do sole writers relieve a load with flushes?

@@ -34,6 +34,9 @@ def summarize_load(reports: Sequence[Any], duration_seconds: int) -> dict[str, A
         for key in ("ops_per_second", "bytes_per_second"):
             second_half[key] /= len(windows)
         merged["second_half"] = second_half
+    if flushes := [report["flushes"] for report in reports if report["flushes"]["count"]]:
+        merged["flushes"] = {"p50_us": statistics.median_high(part["p50_us"] for part in flushes),
+                             "p99_us": max(part["p99_us"] for part in flushes)}
     return merged
 
 
@@ -64,7 +67,7 @@ def summarize_power_loss(losses: Sequence[Any], evictions: Sequence[tuple[float,
             (sample["second"] - loss_second for sample in samples
              if sample["second"] > evicted_second and sample["status"]["single_copy_bytes"] == 0
              and not any(sample["status"]["slices"][key]
-                         for key in ("syncing", "unmirrored", "without_home"))), None)}
+                         for key in ("unmirrored", "without_home", "pool_degraded"))), None)}
 
 
 def analyze_run(directory: Path) -> dict[str, Any]:

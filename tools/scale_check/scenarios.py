@@ -40,10 +40,12 @@ SCENARIOS = {
         bench_options="--rate 320000 --volumes 128 --set data_size=126G",
         cache_size="5G", destage_age="1h", domain_count=4, power_loss_second=20,
         read_back_seconds=35, host_thread_count=1),
+    # Full flushes cost each controller as many messages here as in databases-128.
     "databases-32": Scenario(
-        storage_count=32, host_count=16, prefill_seconds=15, duration_seconds=40,
+        storage_count=32, host_count=16, prefill_seconds=15, duration_seconds=30,
         workload_options="--workload=vireo-databases",
-        bench_options="--rate 80000 --set data_size=1G", power_loss_second=25),
+        bench_options="--rate 80000 --hosts 160 --volumes 800 --set data_size=1G "
+                      "--set flush_interval=250ms --set commit_logs=8", power_loss_second=25),
     "databases-128": Scenario(
         storage_count=128, host_count=64, prefill_seconds=15, duration_seconds=40,
         workload_options="--workload=vireo-databases",

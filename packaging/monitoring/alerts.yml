@@ -200,7 +200,9 @@ groups:
         annotations:
           summary: "Three quarters of the sessions are open. See 'symblock session list'."
       - alert: SymblockScheduleBehind
-        expr: max by (cluster, state) (symblock_cluster_schedules{state=~"behind|incomplete"}) > 0
+        expr: >
+          max by (cluster, state)
+          (symblock_cluster_schedules{state=~"behind|incomplete|lagging"}) > 0
         for: 5m
         labels: {severity: warning}
         annotations:

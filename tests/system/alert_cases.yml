@@ -522,3 +522,16 @@ tests:
           - exp_labels: {cluster: c, severity: warning}
             exp_annotations:
               summary: "Volumes are still closed for a rollback. See 'symblock status'."
+
+  - interval: 1m
+    input_series:
+      - series: symblock_cluster_schedules{cluster="c",node="a",state="lagging"}
+        values: 0x4 1x30
+    alert_rule_test:
+      - {alertname: SymblockScheduleBehind, eval_time: 8m}
+      - alertname: SymblockScheduleBehind
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {cluster: c, state: lagging, severity: warning}
+            exp_annotations:
+              summary: "Snapshot schedules are lagging. See 'symblock schedule list'."

@@ -29,8 +29,10 @@ Result<void> check_volumes_closable(const ClusterMap& map, const KeptCuts& kept_
         !kept_cuts.contains(attachment.volume_id) || is_interrupted(map, attachment)) {
       continue;
     }
-    return make_error(EBUSY, "volume {:?} is attached by {:?}",
-                      map.find_volume(attachment.volume_id)->name,
+    const Volume& volume = *map.find_volume(attachment.volume_id);
+    // The clients of a closed volume have been cut off already.
+    if (volume.rollback_version != 0) continue;
+    return make_error(EBUSY, "volume {:?} is attached by {:?}", volume.name,
                       get_client_name(map, attachment));
   }
   return {};

@@ -481,9 +481,12 @@ def test_guards_protect_the_target(library, link):
     assert link.get_error("--snapshot", "fourth", "--accept-data-loss")["options"] == ["--detach"]
     assert disk.read(2 * MIB) == data
     link.run_round("--snapshot", "fourth", "--accept-data-loss", "--detach")
+    link.assert_copies("fourth")
+    # The client that was cut off is still connected.
+    link.send_snapshot("fifth")
+    target.run_command("volume", "rollback", "disk@fifth", "--accept-data-loss")
     with pytest.raises(nbd.Error):
         disk.write(os.urandom(BLOCK_SIZE))
-    link.assert_copies("fourth")
     assert any("--accept-data-loss" in row["request"] and row["request"].startswith("replicate")
                for row in target.run_query("audit", "list"))
 

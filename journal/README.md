@@ -9,6 +9,8 @@ of its time. [The manual](../docs/README.md) describes the current one.
 - [CPU placement](cpu-placement.md)
 - [What made the slowest 1% of the main job](hosts-on-their-own-cpus.md)
 - [The headline rate on the way to 0.4.0](headline-rate.md)
+- [Every run for the figures of 0.4.0](release-figures.md)
+- [Figures of 0.2.0 and of early builds of 0.4.0](earlier-figures.md)
 - [Large messages without intermediate copies](direct-transfers.md)
 - [The event loop: batches, output buffers and polling](event-loop.md)
 - [Assumptions about NBD, etcd, io_uring and file systems](external-specifications.md)

@@ -1,10 +1,10 @@
 # The headline rate on the way to 0.4.0
 
-[Performance](../docs/performance.md#040-against-030) has the current figures. These are their trials and the earlier series, each beside 0.3.0 on the same VM.
+[The release's runs](release-figures.md) came later. These are the earlier series, each beside 0.3.0 on the same VM.
 
 ## With hosts on their own CPUs
 
-Every trial of the current figures, in the order of their runs, on AMD EPYC family 25. A test of 4 s before them had shown less than 5% steal time, so such a test does not predict the next minutes.
+Every trial, in the order of the runs, on AMD EPYC family 25. A test of 4 s before them had shown less than 5% steal time, so such a test does not predict the next minutes.
 
 | Build | k ops/s | Above 1 ms before the crash; after it, % | Longest stall, ms | Steal time, % |
 |---|---|---|---|---|

@@ -77,7 +77,7 @@ row's reads were not traced.
 ## `vireo` beside a bulk writer
 
 `performance.tail_latency --rate 150000 --scenarios bulk-writer` had a p99 of 1 to 5 ms for 5 s, and then of 60 ms to 3.8 s.
-Release 0.1.0 reached 277 ms. [The plot](../docs/plots/tail-latency.svg) has that run, whose log was not kept. These are single runs on a shared machine, at 80,000 ops/s with 512 MiB caches unless noted.
+Release 0.1.0 reached 277 ms. [The plot](tail-latency.svg) has that run, whose log was not kept. These are single runs on a shared machine, at 80,000 ops/s with 512 MiB caches unless noted.
 
 | Design | Misses per second | Longest write |
 |---|---|---|

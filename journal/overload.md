@@ -3,7 +3,7 @@
 ## Problem
 
 With the main job, saturation stalled requests for 1.2 to 2.9 s, a rate just above the peak collapsed, and two of four runs of
-[repeated crashes](../docs/performance.md#repeated-crashes) drained or evicted a running node.
+[repeated crashes](earlier-figures.md#repeated-crashes) drained or evicted a running node.
 
 Unless noted, figures are for `vireo` with 600 hosts and 4,096 requests in flight per thread, on eight cores of a busy VM whose speed drifted by 15%.
 Variants were therefore switched every 3 or 4 s within one run, and a figure is the mean of 8 to 12 seconds.
@@ -72,7 +72,7 @@ it gave 183 against 197, and in a run of 32 s each, 193 against 190. Letting rep
 Shard-bound, the longest per second remains at 0.2 to 3.7 s. A closed loop keeps nearly all its requests at the slowest shard, and 32,768 take that shard 0.6 s. Its connections get equal
 shares and not equal waits, so their queues probably drift apart like random walks. The seconds above 2 s were not traced. Serving the oldest request first would bound that, but a light host would then wait behind a heavy one.
 
-**At full size they did not improve.** [The final runs](../docs/performance.md#repeated-crashes) had 2.2 and 4.6 s, against 1.2 to 2.9 s before, with that day's other changes too.
+**At full size they did not improve.** [The final runs](earlier-figures.md#repeated-crashes) had 2.2 and 4.6 s, against 1.2 to 2.9 s before, with that day's other changes too.
 That is not bisected. Three small runs with stalls of 1.5 to 2.0 s showed no tickets, and reads waited nearly as long as writes in those.
 
 The limit on reservations was a suspect, because new requests may overtake its tickets. These single runs had 3 controllers and 32,768 requests in flight from 8 threads, on eight cores.

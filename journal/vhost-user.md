@@ -26,7 +26,7 @@ An agent that restarts while the guest is paused still loses that QEMU for good,
 
 ## Speed
 
-[The results](../docs/performance.md#vhost-user-blk-against-nbd) are 1.8 to 2.0 times NBD's rate for 4 KiB requests, so the target is met only with one volume.
+[The results](earlier-figures.md#vhost-user-blk-against-nbd) are 1.8 to 2.0 times NBD's rate for 4 KiB requests, so the target is met only with one volume.
 The first version had 1.65 with one volume and 1.8 with 32. With 32, its profile had 15% for waking the guest, 14% for copies, and 7.5% for cache misses in the ring
 and its descriptors. Most of the rest is the path to the controllers, which NBD has too. The table has single runs of 3 s, in k ops/s.
 

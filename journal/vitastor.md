@@ -32,7 +32,7 @@ The first run suggested an easy factor of 5. It was the busy machine: on the idl
 gave 254, 271 and 310, and the tuned configuration with the larger journal 280, 299 and 287.
 symblock then had 1,080, 1,214 and 1,044.
 
-[Performance](../docs/performance.md#vitastor-and-ceph) has a later series with the tuned configuration,
+[The figures of 0.2.0](earlier-figures.md#vitastor-and-ceph) have a later series with the tuned configuration,
 on a day when the VM was a third slower for both. Its first three rounds ran c98b449 and the last two
 3c81847, with short compiles beside them. It counts whole processes' CPU time, and tries symblock's
 depths 6 to 24. One more round overlapped a fault test and was discarded: symblock had 550 and Vitastor

@@ -1,4 +1,4 @@
-"""Draws the output of performance.tail_latency or performance.request_sizes as an SVG file.
+"""Draws the output of performance.latency_curve, tail_latency or request_sizes as an SVG file.
 
 Needs the Debian package python3-matplotlib.
 Usage: PYTHONPATH=tools python3 -m performance.plot RESULTS.json PLOT.svg
@@ -44,11 +44,25 @@ def draw_request_sizes(figure: Figure, results: list[Any]) -> None:
         axes.set_xticks(sizes, [f"{size / 1024:g}" for size in sizes])
 
 
+def draw_latency_curves(figure: Figure, results: list[Any]) -> None:
+    axes = figure.subplots()
+    for index, result in enumerate(results):
+        for key, label, style in (("p99_us", "p99", "o-"), ("p50_us", "median", ":")):
+            axes.plot([rate / 1000 for rate in result["rates"]],
+                      [value / 1000 for value in result[key]], style, markersize=3,
+                      color=f"C{index}", label=f"{result['label']}, {label}")
+    axes.axhline(1, color="gray", linewidth=0.8)
+    axes.set(xlabel="Offered rate, thousand ops/s", ylabel="Latency, ms", yscale="log",
+             xlim=(0, None), ylim=(0.03, 30))
+
+
 def save_plot(results: list[Any], path: Path) -> None:
     # Text stays text, and the same results give the same file.
     matplotlib.rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "symblock"})
     figure = Figure(figsize=(7, 2.8), layout="constrained")
-    (draw_tail_latency if "per_second" in results[0] else draw_request_sizes)(figure, results)
+    drawers = {"rates": draw_latency_curves, "per_second": draw_tail_latency,
+               "sizes": draw_request_sizes}
+    next(draw for key, draw in drawers.items() if key in results[0])(figure, results)
     for axes in figure.axes:
         axes.yaxis.set_major_formatter("{x:g}")
         axes.minorticks_off()

@@ -99,7 +99,8 @@ class Machine:
             return False
         # A node that is drained as slow may stay so for minutes.
         nodes = status["controllers"] + status["pool_nodes"]
-        return sum(node["state"] != "down" for node in nodes) == 2 * self.scenario.storage_count
+        running_nodes = [node for node in nodes if node["state"] != "down"]
+        return len(running_nodes) == 2 * self.scenario.storage_count
 
     def find_start_time(self) -> int | None:
         """Ignores a start time that has passed: the previous run's cluster may still answer."""

@@ -145,7 +145,7 @@ the others. Controls no longer require that no node is drained or evicted, and s
 ### A guest with two paths
 
 Random runs had used only the library. From 1300000000, a guest also uses NBD or NVMe/TCP. Its commands never overlap, so it needs no history checker.
-Of 100 seeds, 26 fail without `nvme.writer_per_association`, and one each without `nvme.probe_host` and `nbd.probe_client`. The probes' races are rare, and rely on their scripts.
+Of 100 seeds, 25 fail without `nvme.writer_per_association`, and one each without `nvme.probe_host` and `nbd.probe_client`. The probes' races are rare, and rely on their scripts.
 The guest runs only beside isolated faults, because it cannot accept a loss. vhost-user needs shared memory and descriptors, which the simulator lacks.
 
 ### The second batch
@@ -154,4 +154,5 @@ The guest runs only beside isolated faults, because it cannot accept a loss. vho
 |---|---|---|
 | 9070000199 | A livelock of two resumed writes. The younger one's part of one block took the shared half of a class of 8 KiB at every tick, just before the older one's part, which needs the whole class. With the default limits, any part fits into the other half. | Fixed: the shared part leaves room for the largest part at any divisor. |
 | 9070000354 | A healthy controller is drained. With 20% datagram loss on all links and 300 requests a second, its acknowledgements as a mirror took 4 to 34 ms in five windows, and its peers' at most 1.3 ms. No fault was involved in the first window. | Known. It suggests that loss, and not the preceding fault, explains the earlier false drains. |
+| 9370000199 | The guest's commands time out. It had abandoned 350 paths and 1,345 writes in 8 s, with a fixed timeout of 10 ms, and its gateways still executed those, through 20% loss and a shard with memory for one request. | The guest was wrong: no host times out below its usual latency. Its timeout now doubles at each repetition. |
 | 11070000688 | A pool with four base slices cannot fit a third replica. | Known |

@@ -102,8 +102,7 @@ void FrontEndWorkload::poll_path(size_t path_index) {
   }
   for (const GuestResponse& response : state.path->receive_responses()) handle_response(response);
   const auto is_late = [&](const PendingCommand& pending) {
-    return pending.path_index == path_index &&
-           world_.get_time() - pending.submit_time > (is_finishing_ ? 10s : command_timeout_);
+    return pending.path_index == path_index && world_.get_time() > pending.deadline;
   };
   if (state.path->has_failed() || std::ranges::any_of(std::views::values(commands_), is_late) ||
       (!state.path->is_ready() && world_.get_time() - state.connect_time > kHandshakeTimeout)) {
@@ -195,7 +194,9 @@ void FrontEndWorkload::submit_commands() {
                  pending.command.offset, index);
     path->submit(pending.command);
     pending.path_index = index;
-    pending.submit_time = world_.get_time();
+    // The servers still execute each abandoned write, so a fixed timeout could overload them.
+    pending.deadline =
+        world_.get_time() + first_timeout_ * (1 << std::min(pending.attempt_count++, 10U));
     if (!is_finishing_ && random_.draw_chance(fault_probability_)) inject_path_fault(index);
   }
 }

@@ -43,7 +43,8 @@ class FrontEndWorkload {
     GuestCommand command;
     uint64_t write_id = 0;  // 0 for a trim.
     std::optional<size_t> path_index;
-    Timestamp submit_time{};
+    Timestamp deadline{};
+    uint32_t attempt_count = 0;
   };
 
   void handle_tick();
@@ -63,7 +64,7 @@ class FrontEndWorkload {
   Random& random_ = world_.get_random();
   const bool uses_nvme_ = random_.draw_chance(0.5);
   const double fault_probability_ = random_.draw_value({0.005, 0.03, 0.1});
-  const Duration command_timeout_ = random_.draw_value<Duration>({10ms, 60ms, 400ms});
+  const Duration first_timeout_ = random_.draw_value<Duration>({10ms, 60ms, 400ms});
   const Volume volume_;
   Process guest_process_;
   SimulatedReactor& guest_reactor_ = guest_process_.add_reactor();

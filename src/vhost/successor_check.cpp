@@ -1,5 +1,6 @@
 #include "vhost/successor_check.hpp"
 
+#include <algorithm>
 #include <cerrno>
 
 #include "base/test_hooks.hpp"
@@ -31,6 +32,14 @@ void record_concurrent_guest(Device& device, MapVersion other_guest_version) {
     if (!queue.ring || queue.ring->has_inherited_requests()) continue;
     device.get_guest_state().concurrent_guest_versions.at(queue.index) = other_guest_version;
   }
+}
+
+bool has_unrecorded_guest(Device& device, const AttachedVolume& volume) {
+  const MapVersion version = get_other_guest_version(device, volume);
+  return std::ranges::any_of(device.get_queues(), [&](const DeviceQueue& queue) {
+    return queue.ring &&
+           device.get_guest_state().concurrent_guest_versions.at(queue.index) < version;
+  });
 }
 
 bool prepare_guest_write(Device& device, AttachedVolume& volume) {

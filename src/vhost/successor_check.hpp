@@ -22,6 +22,9 @@ Result<void> check_inherited_writes(Device& device, const DeviceQueue& queue,
 // inherited requests. The socket must have been open after that version was read.
 void record_concurrent_guest(Device& device, MapVersion other_guest_version);
 
+// Whether record_concurrent_guest has not noted the newest other guest for some started queue.
+bool has_unrecorded_guest(Device& device, const AttachedVolume& volume);
+
 // Call it before each write or trim, and hold that back while it returns false.
 bool prepare_guest_write(Device& device, AttachedVolume& volume);
 

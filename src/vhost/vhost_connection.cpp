@@ -166,8 +166,7 @@ void VhostConnection::handle_tick() {
     }
     return;
   }
-  if (const MapVersion version = volume_->get_newest_guest().version;
-      std::exchange(newest_guest_version_, version) != version) {
+  if (has_unrecorded_guest(transport_->device, *volume_)) {
     is_probe_due_ = true;
     schedule();
   }

@@ -75,8 +75,7 @@ class VhostConnection final : public boost::intrusive::list_base_hook<
   std::optional<Transport> transport_;
   std::optional<QueueExecutor> executor_;
   bool has_socket_event_ = false;
-  bool is_probe_due_ = false;            // Even if the writer needs none.
-  MapVersion newest_guest_version_ = 0;  // The volume's, at the last tick.
+  bool is_probe_due_ = false;  // Even if the writer needs none.
   Timestamp start_time_;
   Timestamp message_time_;  // When the newest message was received.
   std::string logged_wait_;

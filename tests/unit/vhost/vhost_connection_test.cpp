@@ -187,6 +187,21 @@ TEST_F(VhostConnectionTest, InheritedReadIsExecutedAfterAnotherGuestsFirstWrite)
   EXPECT_THAT(guest.list_used_slots(), ElementsAre(0, 1));
 }
 
+TEST_F(VhostConnectionTest, GuestThatWroteBeforeAnInheritedReadFinishedIsNoSuccessor) {
+  guest.add_request(0, VIRTIO_BLK_T_IN, 0, kBlockSize);
+  record_other_guest();
+  agent.cluster.choose_status = fake::hold_request;
+  reconnect();
+  agent.cluster.choose_status = {};
+  agent.cluster.answer_all();
+  agent.world.run_for(std::chrono::milliseconds(200));
+  socket.reset();
+  agent.settle();
+  add_write(1);
+  reconnect();
+  EXPECT_THAT(guest.list_used_slots(), ElementsAre(0, 1));
+}
+
 TEST_F(VhostConnectionTest, DelayedInheritedWriteIsDroppedAfterAnotherGuestsFirstWrite) {
   add_write(0);
   agent.cluster.choose_status = fake::hold_request;

@@ -23,6 +23,15 @@ std::vector<ExtentId> list_written_extents(uint32_t base_index, ByteSpan records
   return ids;
 }
 
+// The scrubber then lowers the health until their damaged blocks are overwritten.
+void report_extents_after_commit(PoolStore& store, std::vector<ExtentId> ids) {
+  store.get_log().commit([&store, ids = std::move(ids)](int /*error*/) {
+    for (const ExtentId& id : ids) {
+      store.report_damaged_block({.address = id.key.get_address(0), .base_index = id.base_index});
+    }
+  });
+}
+
 }  // namespace
 
 PoolStatus HomeRequests::get_write_status(int error) const {
@@ -169,6 +178,9 @@ void HomeRequests::start_write(const Write& write, ByteSpan records) {
         pending_new_block_count_ -= new_count;
         context_.send_reply(origin, get_write_status(error));
       });
+  if (write.has_damaged_block) {
+    report_extents_after_commit(store, list_written_extents(write.base_index, records));
+  }
 }
 
 Task<> HomeRequests::load_and_start_write(WaitingWrite waiting, std::vector<ExtentId> ids) {

@@ -12,8 +12,8 @@ from harness import wait_until
 from harness.disk import Disk
 from host_agent import run_agent
 from node_metrics import list_values
-from volume_data import (BLOCK_SIZE, LONG_DESTAGE_AGE, MIB, assert_contents, empty_caches,
-                         open_disk, overwrite_volume)
+from volume_data import (BLOCK_SIZE, LONG_DESTAGE_AGE, MIB, assert_contents, assert_read_fails,
+                         empty_caches, open_disk, overwrite_volume)
 
 
 def corrupt_cached_block(cluster, controller_name, data, block_index):
@@ -120,6 +120,20 @@ def test_a_flush_fails_for_a_block_that_is_damaged_in_both_caches(cluster, data,
     disk.write(data)
     disk.wait_for_request(disk.handle.aio_flush())
     assert_contents(cluster, "disk", data)
+
+
+def test_health_is_degraded_while_a_block_is_damaged_in_both_caches(cluster, data):
+    corrupt_cached_block(cluster, cluster.locate_offset("disk", 0)["mirrors"][0], data, 1)
+    assert_read_fails(cluster, "disk", BLOCK_SIZE)
+    # The risk for the failed read itself expires, and this one does not.
+    wait_until(lambda: "Reads of unrepairable blocks fail" in str(cluster.get_status()["risks"]),
+               "the risk of an unrepairable block")
+    assert cluster.get_status()["health"] == "degraded"
+    disk = open_disk(cluster, "disk")
+    assert_one_flush_fails(disk)
+    disk.write(data)
+    disk.wait_for_request(disk.handle.aio_flush())
+    cluster.wait_for_health()
 
 
 def assert_one_flush_fails(disk):

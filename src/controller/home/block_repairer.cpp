@@ -259,6 +259,10 @@ void BlockRepairer::finish_attempt(const BlockVersion& block) {
   shard.cache.arena.set_checksum(*slot, damaged_checksum);
   ++shard.metrics.cache_unrepairable_block_count;
   shard.log_damaged_block(block.first, "in every copy, and fails reads until it is overwritten");
+  // The health reflects such a block once the pool has it.
+  home_.cache.set_destage_deadline(
+      std::min(home_.cache.get_destage_deadline(), shard.reactor.get_time()));
+  shard.destage_scheduler.add_deadline(home_.cache);
 }
 
 bool BlockRepairer::record_damage(VolumeId volume_id, Repair& repair) {

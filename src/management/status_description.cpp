@@ -23,6 +23,7 @@ Json describe_status(const ClusterStatus& status, bool is_abbreviated) {
   const uint64_t usable_bytes = estimate_usable_bytes(*status.map);
   return {{"health", get_health_name(status.get_health())},
           {"map_version", status.map->version},
+          {"cluster_version", status.map->settings.cluster_version},
           {"is_stopping", status.map->settings.is_stopping},
           {"nvme_subsystem_nqn", get_subsystem_nqn(status.map->settings.cluster_id)},
           {"volume_count", count_live_volumes(*status.map)},

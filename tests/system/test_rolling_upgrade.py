@@ -59,7 +59,7 @@ def get_versions(cluster):
     return cluster.get_status()["versions"]
 
 
-def format_warnings(cluster):
+def get_warning_text(cluster):
     return "\n".join(cluster.get_status()["warnings"])
 
 
@@ -109,10 +109,10 @@ def test_loaded_cluster_is_upgraded_downgraded_and_upgraded_again(start_cluster)
                                              '--set=flush_interval="1s"']):
         restart_machines(NEW_BINARY, cluster, MACHINES[:2])
         assert sorted(get_versions(cluster)["nodes_to_upgrade"]) == MACHINES[2]
-        assert "Other nodes support cluster version 5" in format_warnings(cluster)
+        assert "Other nodes support cluster version 5" in get_warning_text(cluster)
         assert "controller-3" in cluster.get_error("cluster", "upgrade")["message"]
         restart_machines(NEW_BINARY, cluster, MACHINES[2:])
-        assert "'symblock cluster upgrade' finishes" in format_warnings(cluster)
+        assert "'symblock cluster upgrade' finishes" in get_warning_text(cluster)
         cluster.run_command("volume", "resize", "disk", "--size", "2M")
         version, old_fields = wait_for_stored_volume(cluster, "pool-1", "disk", 2 << 20)
         assert version == 4
@@ -124,7 +124,7 @@ def test_loaded_cluster_is_upgraded_downgraded_and_upgraded_again(start_cluster)
         result = json.loads(run_binary(NEW_BINARY, cluster, "cluster", "upgrade", "--json").stdout)
         assert (result["previous_cluster_version"], result["cluster_version"]) == (4, 5)
         assert "agent" in get_versions(cluster)["hosts_to_upgrade"]
-        assert "from before cluster version 5" in format_warnings(cluster)
+        assert "from before cluster version 5" in get_warning_text(cluster)
         assert cluster.run_query("audit", "list")[-1]["request"] == "cluster upgrade to version 5"
 
         # The appended field counts resizes. It outlasts a crash, and each node stores it.
@@ -204,7 +204,7 @@ def test_old_etcd_member_detects_its_rollback_after_the_upgrade(define_cluster, 
     with monkeypatch.context() as patch:
         patch.setenv("SYMBLOCK_BINARY", str(NEW_BINARY))
         cluster.start()
-    assert get_versions(cluster)["cluster_version"] == 5
+    assert cluster.get_status()["cluster_version"] == get_versions(cluster)["cluster_version"] == 5
     roll_back_second_member(cluster, scratch_directory, restore_without_evidence)
     cluster.start_node("etcd-2")
     cluster.start_node("etcd-3")

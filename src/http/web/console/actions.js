@@ -5,17 +5,10 @@
 import {callApi} from "../login/api.js";
 import {openActionDialog} from "./dialog.js";
 import {createElement} from "./dom.js";
+import {getIdentity} from "./identity.js";
 import {reloadData} from "./router.js";
 
 const ROLES = ["viewer", "operator", "administrator"];
-
-let identity = null;
-
-export const getIdentity = () => identity;
-
-export function setIdentity(value) {
-  identity = value;
-}
 
 // The API selects objects by name, and a page may be older than the object that has the name now.
 // Returns a checkObject that compares `fields`, except those that were null when the page loaded.
@@ -37,7 +30,7 @@ function startAction(action, object) {
 
 export function createActionButtons(actions, object) {
   return actions
-    .filter(({role = "operator"}) => ROLES.indexOf(identity.role) >= ROLES.indexOf(role))
+    .filter(({role = "operator"}) => ROLES.indexOf(getIdentity().role) >= ROLES.indexOf(role))
     .filter(action => action.isAvailable?.(object) ?? true)
     .map(action => createElement(
       "button", {class: action.style, click: () => startAction(action, object)}, action.label));

@@ -1,9 +1,9 @@
 // The pool's used bytes over time. The API keeps no history, so the browser stores it.
 
-import {getIdentity} from "./actions.js";
+import {DAY_MS} from "./format.js";
+import {getIdentity} from "./identity.js";
 
 const SAMPLE_INTERVAL_MS = 5000;
-const DAY_MS = 86400000;
 const RETENTION_MS = 30 * DAY_MS;
 const MAX_SAMPLE_COUNT = 400;
 const MIN_TREND_DURATION_MS = 60000;

@@ -1,4 +1,4 @@
-// The parts from which pages are made.
+// The components that the pages share.
 
 import {encodePath} from "../login/api.js";
 import {createElement} from "./dom.js";

@@ -4,18 +4,9 @@
 import {createElement, setChildren} from "./dom.js";
 import {formatSentence} from "./format.js";
 import {reloadData} from "./router.js";
+import {showToast} from "./toast.js";
 
-const TOAST_DURATION_MS = 4000;
 const UNKNOWN_OUTCOME_CODES = ["timeout", "unreachable"];
-
-// A warning or an error stays until it is dismissed.
-function showToast(tone, text) {
-  const toast = createElement(
-    `div.notice.${tone}`, createElement("p", text),
-    tone !== "good" && createElement("button", {click: () => toast.remove()}, "Dismiss"));
-  document.getElementById("toasts").append(toast);
-  if (tone === "good") setTimeout(() => toast.remove(), TOAST_DURATION_MS);
-}
 
 function listWarnings({warnings = [], marks = []}) {
   const names = new Set(marks.filter(mark => !mark.is_erased).map(mark => mark.export_name));

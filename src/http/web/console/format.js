@@ -1,5 +1,7 @@
 // Converts between the API's values and text. An unknown value is null, and is shown as a dash.
 
+export const DAY_MS = 86400000;
+
 const SIZE_UNITS = ["B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB"];
 const DURATION_UNITS = [[86400, "d"], [3600, "h"], [60, "min"], [1, "s"]];
 

@@ -1,11 +1,11 @@
-// The frame around all pages: the navigation, the cluster's health and the administrator.
+// The layout of all pages: the navigation, the cluster's health and the administrator.
 
 import {logOut} from "../login/api.js";
-import {setIdentity} from "./actions.js";
 import {createBadge, createPageHeader} from "./components.js";
 import {createElement, patchChildren, setChildren} from "./dom.js";
 import {formatSentence, formatTime} from "./format.js";
 import {createIcon} from "./icons.js";
+import {setIdentity} from "./identity.js";
 import {startMonitor, watchCluster} from "./monitor.js";
 import {createOverviewPage} from "./overview/page.js";
 import {createAdministratorsPage} from "./pages/administrators.js";
@@ -17,7 +17,7 @@ import {createSchedulesPage} from "./pages/schedules.js";
 import {createSnapshotPage, createSnapshotsPage} from "./pages/snapshots.js";
 import {createVolumePage, createVolumesPage} from "./pages/volumes.js";
 import {getLocation, reloadData} from "./router.js";
-import {getStateTone} from "./status-changes.js";
+import {getStateTone} from "./state-tones.js";
 
 // Each has its label, its page, and optionally the page of one of its objects.
 const COLLECTIONS = new Map([

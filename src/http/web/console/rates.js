@@ -4,7 +4,7 @@ const sumField = (rows, field) => rows.reduce((sum, row) => sum + row[field], 0)
 
 // Null without a request.
 const computeLatency = nodes => sumField(nodes, "requestRate") > 0 ?
-  sumField(nodes, "waitRate") / sumField(nodes, "requestRate") : null;
+  sumField(nodes, "requestTimeRate") / sumField(nodes, "requestRate") : null;
 
 // Counters restart with their process, so a node's rates begin at the first reading that has its
 // current incarnation. Omits a node that only the last reading has.
@@ -21,7 +21,7 @@ function computeNodeRates(readings, listName) {
       name: node.name,
       operationRate: getRate("host_ops_total"),
       requestRate: getRate("requests_total"),
-      waitRate: getRate("request_microseconds_total"),
+      requestTimeRate: getRate("request_microseconds_total"),
       busyPercent: 100 * getRate("busy_seconds_total") / node.shards,
     };
     return {...rates, latency: computeLatency([rates])};

@@ -1,12 +1,6 @@
-// The tones of states, and the events between two statuses.
+// The events between two responses of /v1/status.
 
-const STATE_TONES = {
-  ok: "good", up: "good", draining: "info", drained: "info",
-  degraded: "warning", unresponsive: "warning", no_quorum: "warning",
-};
-
-// For a health, or the state of a node or an etcd member.
-export const getStateTone = stateName => STATE_TONES[stateName] ?? "critical";
+import {getStateTone} from "./state-tones.js";
 
 const listNodes = status => [...status.controllers, ...status.pool_nodes, ...status.etcd_members];
 

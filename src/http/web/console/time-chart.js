@@ -3,18 +3,18 @@
 
 import "./chart.min.js";
 import {createElement} from "./dom.js";
-import {formatDateTime, formatTime} from "./format.js";
+import {DAY_MS, formatDateTime, formatTime} from "./format.js";
 
-const DAY_MS = 86400000;
+const MIN_TIME_RANGE_MS = 60000;
 const TICK_STEPS_MS = [15, 30, 60, 120, 300, 900, 3600, 3 * 3600, 6 * 3600, 86400, 3 * 86400,
                        10 * 86400].map(seconds => seconds * 1000);
-const MIN_TICK_DISTANCE = 90;
+const MIN_TICK_DISTANCE_PX = 90;
 const MAX_TICK_COUNT = 5;
 
 const getColor = name => getComputedStyle(document.body).getPropertyValue(`--${name}`).trim();
 
-function placeTimeTicks(axis) {
-  const maxCount = Math.max(3, axis.chart.width / MIN_TICK_DISTANCE);
+function buildTimeTicks(axis) {
+  const maxCount = Math.max(3, axis.chart.width / MIN_TICK_DISTANCE_PX);
   const step = TICK_STEPS_MS.find(size => axis.max - axis.min <= size * maxCount);
   axis.ticks = [];
   for (let value = Math.ceil(axis.min / step) * step; value <= axis.max; value += step) {
@@ -22,7 +22,7 @@ function placeTimeTicks(axis) {
   }
 }
 
-function placeBinaryTicks(axis) {
+function buildBinaryTicks(axis) {
   const step = 2 ** Math.ceil(Math.log2(axis.max / (MAX_TICK_COUNT - 1)));
   axis.max = Math.ceil(axis.max / step) * step;
   axis.ticks = Array.from({length: axis.max / step + 1}, (_, index) => ({value: index * step}));
@@ -60,10 +60,10 @@ export function createTimeChart(signal, {series, formatValue, maxGapMs = Infinit
         }},
       },
       scales: {
-        x: {type: "linear", afterBuildTicks: placeTimeTicks, grid: {display: false},
+        x: {type: "linear", afterBuildTicks: buildTimeTicks, grid: {display: false},
             afterFit: axis => Object.assign(axis, {paddingLeft: 0, paddingRight: 22}),
             ticks: {...ticks, callback: formatTimeTick}},
-        y: {min: 0, suggestedMax: 4, afterBuildTicks: isBinary ? placeBinaryTicks : undefined,
+        y: {min: 0, suggestedMax: 4, afterBuildTicks: isBinary ? buildBinaryTicks : undefined,
             grid: {color: () => getColor("border"), drawBorder: false},
             ticks: {...ticks, maxTicksLimit: MAX_TICK_COUNT,
                     callback: value => formatValue(value)}},
@@ -75,7 +75,7 @@ export function createTimeChart(signal, {series, formatValue, maxGapMs = Infinit
   // `pointLists` has a list of {x: time, y: value} for each line.
   function showPoints(pointLists) {
     const max = Date.now();
-    const min = Math.min(pointLists[0][0]?.x ?? max, max - 60000);
+    const min = Math.min(pointLists[0][0]?.x ?? max, max - MIN_TIME_RANGE_MS);
     Object.assign(chart.options.scales.x, {min, max});
     pointLists.forEach((points, index) => {
       chart.data.datasets[index].data = points;

@@ -60,7 +60,7 @@ async function sendRequest(method, path, parameters = {}) {
 
 export const callApi = async (...request) => (await sendRequest(...request)).result;
 
-// The API answers a repeated creation with the earlier object, which the user would take for an
+// The API answers a repeated creation with the earlier object, which the user would mistake for an
 // empty volume or a current snapshot.
 export async function createObject(path, parameters) {
   const {status, result} = await sendRequest("POST", path, parameters);

@@ -1,11 +1,11 @@
-// The load of the controllers, and the volumes and hosts that cause or suffer from it.
+// The overview's tables of the load by controller, volume and host.
 
 import {createBadge, createLink, createMeter, createPlaceholder, createTable}
   from "../components.js";
 import {createElement} from "../dom.js";
 import {formatCompactCount, formatLatency, formatPercent, formatSize} from "../format.js";
 import {findNodeRates} from "../rates.js";
-import {getStateTone} from "../status-changes.js";
+import {getStateTone} from "../state-tones.js";
 
 const MAX_CONTROLLER_COUNT = 8;
 const MAX_CLIENT_COUNT = 6;

@@ -1,4 +1,4 @@
-// The first page.
+// The overview page.
 
 import {createCard, createPageHeader} from "../components.js";
 import {createElement, patchChildren} from "../dom.js";

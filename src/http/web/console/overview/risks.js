@@ -3,7 +3,7 @@
 import {createCard, createMeter} from "../components.js";
 import {createElement} from "../dom.js";
 import {formatCount, formatDuration} from "../format.js";
-import {getStateTone} from "../status-changes.js";
+import {getStateTone} from "../state-tones.js";
 
 // The API quotes commands.
 const markCommands = text => text.split(/'(symblock [^']*)'/).map(

@@ -1,9 +1,9 @@
-// The three answers at the top: whether the data is safe, whether the load is even, who is slow.
+// The overview's summaries of data safety, load balance and latency.
 
 import {createLink} from "../components.js";
 import {createElement} from "../dom.js";
 import {formatCount, formatLatency, formatQuantity, formatSize} from "../format.js";
-import {getStateTone} from "../status-changes.js";
+import {getStateTone} from "../state-tones.js";
 
 // As in the alert SymblockLoadImbalance.
 const MAX_EVEN_RATIO = 1.25;
@@ -78,7 +78,7 @@ export function createSummaries({status, load, failure}) {
     "Data safety": status ? summarizeSafety(status) : unknown,
     "Load balance": load ? summarizeBalance(status, load) : unknown,
     Latency: load ? summarizeLatency(load) : unknown,
-  }).map(([title, [tone, answer, detail]]) => createElement(
+  }).map(([title, [tone, headline, detail]]) => createElement(
     `section.card.summary.${tone}`,
-    createElement("h2", title), createElement("strong", answer), createElement("p", detail)));
+    createElement("h2", title), createElement("strong", headline), createElement("p", detail)));
 }

@@ -1,11 +1,12 @@
 // The administrators and their roles.
 
 import {callApi, createObject, encodePath} from "../../login/api.js";
-import {createActionButtons, createActionColumn, getIdentity} from "../actions.js";
+import {createActionButtons, createActionColumn} from "../actions.js";
 import {createBadge, createPageHeader} from "../components.js";
 import {createListView, createRefreshButton} from "../data-views.js";
 import {openSecretDialog} from "../dialog.js";
 import {formatCount} from "../format.js";
+import {getIdentity} from "../identity.js";
 
 const CREATE_ADMINISTRATOR = {
   label: "Create administrator", role: "administrator", style: "primary",

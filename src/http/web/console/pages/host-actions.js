@@ -1,4 +1,4 @@
-// What can be done with a host.
+// The actions for a host.
 
 import {callApi, createObject, encodePath} from "../../login/api.js";
 import {createReplacementCheck} from "../actions.js";
@@ -65,7 +65,7 @@ const DELETE_HOST = {
   describeDialog: host => ({
     title: `Delete ${host.name}`,
     risk: "Its key and all its grants are revoked. The volumes are kept.",
-    confirmations: {detach: "Cut off the volumes that it has attached. Its I/O fails."},
+    confirmations: {detach: "Detach the volumes that it has attached. Its I/O fails."},
     submit: (values, confirmed) => callApi("DELETE", getHostPath(host), confirmed),
     finish: () => openPage("hosts"),
   }),

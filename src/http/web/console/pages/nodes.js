@@ -6,7 +6,7 @@ import {createElement, patchChildren} from "../dom.js";
 import {formatCount, formatLatency, formatPercent, formatSize} from "../format.js";
 import {watchCluster} from "../monitor.js";
 import {findNodeRates} from "../rates.js";
-import {getStateTone} from "../status-changes.js";
+import {getStateTone} from "../state-tones.js";
 
 const NAME_COLUMN = ["Name", node => node.name];
 const STATE_COLUMN =

@@ -1,4 +1,4 @@
-// What can be done with a snapshot.
+// The actions for a snapshot.
 
 import {callApi, createObject, encodePath} from "../../login/api.js";
 import {createReplacementCheck} from "../actions.js";
@@ -40,7 +40,7 @@ const RELEASE_SNAPSHOT = {
   }),
 };
 
-const ROLL_BACK = {
+const ROLL_BACK_VOLUME = {
   label: "Roll back", style: "critical", isAvailable: isCreated, checkObject: checkSnapshot,
   describeDialog: snapshot => ({
     title: `Roll ${snapshot.volume} back to ${snapshot.snapshot}`,
@@ -48,8 +48,8 @@ const ROLL_BACK = {
           "discarded. To be able to undo that, take another snapshot first.",
     confirmations: {
       accept_data_loss: "Discard those writes.",
-      detach: "Cut off the hosts that have it attached. Their I/O fails. An NBD host can attach " +
-              "again after 'symblock volume detach'.",
+      detach: "Disconnect the hosts that have it attached. Their I/O fails. An NBD host can " +
+              "attach again after 'symblock volume detach'.",
     },
     submit: (values, confirmed) =>
       callApi("POST", "rollbacks", {names: [snapshot.name], ...confirmed}),
@@ -62,11 +62,11 @@ const DELETE_SNAPSHOT = {
   describeDialog: snapshot => ({
     title: `Delete ${snapshot.name}`,
     risk: "A deleted snapshot cannot be restored, so the volume can no longer return to it.",
-    confirmations: {detach: "Cut off the hosts that have it attached. Their reads fail."},
+    confirmations: {detach: "Disconnect the hosts that have it attached. Their reads fail."},
     submit: (values, confirmed) => callApi("DELETE", getSnapshotPath(snapshot), confirmed),
     finish: () => getLocation().name === snapshot.name && openPage("volumes", snapshot.volume),
   }),
 };
 
 export const SNAPSHOT_ACTIONS =
-  [CLONE_SNAPSHOT, HOLD_SNAPSHOT, RELEASE_SNAPSHOT, ROLL_BACK, DELETE_SNAPSHOT];
+  [CLONE_SNAPSHOT, HOLD_SNAPSHOT, RELEASE_SNAPSHOT, ROLL_BACK_VOLUME, DELETE_SNAPSHOT];

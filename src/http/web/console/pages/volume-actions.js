@@ -1,4 +1,4 @@
-// What can be done with a volume.
+// The actions for a volume.
 
 import {callApi, createObject, encodePath} from "../../login/api.js";
 import {createReplacementCheck} from "../actions.js";
@@ -103,7 +103,7 @@ const DELETE_VOLUME = {
           "the pool needs its space earlier. After that its data is gone.",
     confirmations: {
       accept_data_loss: "Delete the data that it holds.",
-      detach: "Cut off the hosts that have it attached. Their I/O fails.",
+      detach: "Disconnect the hosts that have it attached. Their I/O fails.",
       with_snapshots: "Delete its snapshots too.",
     },
     submit: (values, confirmed) => callApi("DELETE", getVolumePath(volume), confirmed),

@@ -18,6 +18,7 @@ constexpr uint32_t kMaxResendExponent = 2;
 constexpr Duration kConnectionCheckInterval = std::chrono::milliseconds(100);
 constexpr Duration kSearchInterval = std::chrono::seconds(30);
 constexpr size_t kMaxSearchCount = 8;
+// With more endpoints, get_handshake_timeout is reduced after kMinFastScanFailureCount failures.
 constexpr size_t kMaxShortListSize = 8;
 constexpr size_t kMinFastScanFailureCount = 3;
 

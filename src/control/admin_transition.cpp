@@ -236,7 +236,7 @@ Result<void> execute_replication_operation(MapEditor& editor, const AdminRequest
   }
 }
 
-// Passes any other operation on.
+// Calls execute_replication_operation for any other operation.
 Result<void> execute_snapshot_operation(MapEditor& editor, const AdminRequest& request,
                                         uint64_t& first_id) {
   switch (request.operation) {

@@ -38,7 +38,7 @@ Json describe_throttling(const Volume& volume, VolumeUsage& usage) {
 Json describe_failover_snapshot(const ClusterMap& map, const Volume& volume) {
   if (volume.rollback_version == 0) return {};
   const VolumeSnapshot entry = find_snapshot(map, volume.id, volume.rollback_cut_version);
-  // An interrupted failover has ended the volume's time as a replica, and must be repeated.
+  // An interrupted failover has already cleared is_replica, and must be repeated.
   const bool is_shown =
       entry.snapshot != nullptr && (volume.is_replica || entry.snapshot->is_replicated);
   return is_shown ? Json(entry.get_name()) : Json();

@@ -9,15 +9,16 @@ constexpr Duration kPollInterval = std::chrono::microseconds(500);
 
 // Whether `map` lacks a volume or a snapshot of `previous`.
 bool has_deletion(const ClusterMap& previous, const ClusterMap& map) {
-  bool is_found = false;
+  bool has_deleted_entry = false;
   map.volumes->for_each_change(&*previous.volumes, [&](VolumeId /*id*/, const Volume* volume) {
-    is_found |= volume == nullptr;
+    has_deleted_entry |= volume == nullptr;
   });
   map.volume_cuts->for_each_change(&*previous.volume_cuts, [&](VolumeId id, const auto* /*cuts*/) {
-    is_found |= !std::ranges::includes(map.get_cuts(id), previous.get_cuts(id), {},
-                                       &SnapshotCut::cut_version, &SnapshotCut::cut_version);
+    has_deleted_entry |=
+        !std::ranges::includes(map.get_cuts(id), previous.get_cuts(id), {},
+                               &SnapshotCut::cut_version, &SnapshotCut::cut_version);
   });
-  return is_found;
+  return has_deleted_entry;
 }
 
 }  // namespace

@@ -11,8 +11,7 @@
 
 namespace symblock {
 
-// Up to this IoRequest::restart_count, a request prolongs no interval. One move can cause that
-// many.
+// One move can cause this IoRequest::restart_count, so only a higher one prolongs an interval.
 inline constexpr uint16_t kMaxIgnoredRestartCount = 2;
 
 class SliceMover {

@@ -39,8 +39,8 @@ struct NbdAgent {
 
 // It has a process of its own, so that its pause leaves the shards of `owner` running.
 struct SimulatedGateway {
-  static constexpr uint16_t kMaxCount =
-      2;  // They share a lease like the threads of one controller.
+  // The gateways share a lease like the threads of one controller.
+  static constexpr uint16_t kMaxCount = 2;
 
   static Endpoint get_endpoint(size_t index) { return {fmt::format("gateway-{}", index), 4420}; }
 

@@ -11,6 +11,8 @@ constexpr const char* kGuestName = "guest";
 constexpr const char* kGuestAddress = "127.0.0.1";
 constexpr Duration kHandshakeTimeout = 2s;
 
+enum class PathFault : uint8_t { kPause, kKill, kHoldGuestStreams, kHoldClusterStreams };
+
 void append_block(ByteVector& bytes, uint64_t write_id) {
   for (size_t offset = 0; offset < kBlockSize; offset += sizeof write_id) {
     append_value(bytes, write_id);
@@ -129,27 +131,30 @@ void FrontEndWorkload::inject_path_fault(size_t path_index) {
   state.is_faulty = true;
   Process& process = uses_nvme_ ? state.gateway->process : state.agent->process;
   const Duration duration = random_.draw_duration(5ms, 3 * kFailureTimeout);
-  const int kind = random_.draw_between(0, 3);
+  using enum PathFault;
+  const auto fault =
+      static_cast<PathFault>(random_.draw_between(0, static_cast<int>(kHoldClusterStreams)));
   world_.schedule(random_.draw_duration(1us, 2ms), [=, this, &state, &process] {
     const std::string host = get_endpoint(path_index).host;
-    spdlog::info("fault {} of {}", kind, host);
+    spdlog::info("fault {} of {}", static_cast<int>(fault), host);
     Network& network = cluster_.get_network();
     std::vector<StreamId> held_ids;
-    if (kind == 0) process.set_paused(true);
-    if (kind == 1) process.kill();
+    if (fault == kPause) process.set_paused(true);
+    if (fault == kKill) process.kill();
     for (const StreamInfo& stream : network.list_streams()) {
-      if (kind < 2 || stream.source == nullptr) continue;
+      if (fault == kPause || fault == kKill || stream.source == nullptr) continue;
       const bool is_from_guest = stream.source == &guest_reactor_;
       const bool is_held =
-          kind == 2 ? is_from_guest && *stream.destination_host == host
-                    : stream.source->get_host() == host && stream.destination != &guest_reactor_;
+          fault == kHoldGuestStreams
+              ? is_from_guest && *stream.destination_host == host
+              : stream.source->get_host() == host && stream.destination != &guest_reactor_;
       if (!is_held) continue;
       network.set_held(stream.id, true);
       held_ids.push_back(stream.id);
     }
     world_.schedule(duration, [=, this, &state, &process, &network] {
-      if (kind == 0) process.set_paused(false);
-      if (kind == 1) restart_server(path_index);
+      if (fault == kPause) process.set_paused(false);
+      if (fault == kKill) restart_server(path_index);
       for (const StreamId id : held_ids) network.set_held(id, false);
       state.is_faulty = false;
     });

@@ -24,7 +24,7 @@ struct GuestResponse {
   ByteVector data;      // Of a read.
 };
 
-// Its destruction closes its connections, as a host does when it gives up a path.
+// Its destruction closes its connections, as a host does when it abandons a path.
 class GuestPath {
  public:
   virtual ~GuestPath() = default;

@@ -27,6 +27,8 @@ CLICK_ELEMENT = FIND_ELEMENTS + """const target = elements.find(
     element => element.innerText.trim() === arguments[1] && !element.disabled);
     target?.click();
     return Boolean(target);"""
+# A user's selection fires "input" and "change", but Selenium's only "change".
+DISPATCH_INPUT_EVENT = 'arguments[0].dispatchEvent(new Event("input", {bubbles: true}));'
 
 
 def trust_authority(home_directory, ca_path):
@@ -61,6 +63,7 @@ class ConsoleBrowser:
             field = self.driver.find_element(By.CSS_SELECTOR, f"{selector} [name={name}]")
             if field.tag_name == "select":
                 Select(field).select_by_value(value)
+                self.driver.execute_script(DISPATCH_INPUT_EVENT, field)
             elif value is True:
                 field.click()
             else:

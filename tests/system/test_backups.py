@@ -5,25 +5,18 @@ import errno
 import json
 import os
 import random
-import re
 import signal
-from pathlib import Path
 
 import nbd
 import pytest
 
-from harness import find_binary, wait_until
+from documented_commands import add_binary_to_path, find_code_block
+from harness import wait_until
 from host_agent import run_agent
 from volume_data import (BLOCK_SIZE, LONG_DESTAGE_AGE, MIB, assert_contents, create_filled_volume,
                          open_disk, overwrite_volume, run_tool)
 
-PAGE_PATH = Path(__file__).parents[2] / "docs" / "backups.md"
-
-
-def find_documented_commands(text):
-    [block] = [block for block in re.findall(r"```\w+\n(.*?)```", PAGE_PATH.read_text(), re.DOTALL)
-               if text in block]
-    return block
+PAGE_NAME = "backups.md"
 
 
 def list_marked_ranges(uri, context):
@@ -48,8 +41,7 @@ def test_the_documented_backups_restore_through_controller_crashes(start_cluster
     cluster.create_volume("log", MIB)
     data = bytearray(create_filled_volume(cluster, "data", 48 * MIB))
     generator = random.Random(1)
-    environment = cluster.get_environment()
-    environment["PATH"] = f"{find_binary().parent}:{os.environ['PATH']}"
+    environment = add_binary_to_path(cluster.get_environment())
 
     def change_volume(large_write_offset):
         disk = open_disk(cluster, "data")
@@ -83,19 +75,19 @@ def test_the_documented_backups_restore_through_controller_crashes(start_cluster
 
     config_path = cluster.create_host("backup-server")
     socket_path = str(config_path.with_suffix(".sock"))
-    run_tool("bash", "-c", find_documented_commands("host grant backup-server data"),
+    run_tool("bash", "-c", find_code_block(PAGE_NAME, "host grant backup-server data"),
              env=environment)
     with run_agent(config_path):
         script_path = scratch_directory / "back-up"
-        script_path.write_text(
-            find_documented_commands("#!/bin/bash").replace("/run/symblock/nbd.sock", socket_path))
+        script = find_code_block(PAGE_NAME, "#!/bin/bash")
+        script_path.write_text(script.replace("/run/symblock/nbd.sock", socket_path))
         script_path.chmod(0o755)
-        tuesday_command, wednesday_command = find_documented_commands("./back-up").splitlines()
+        tuesday_command, wednesday_command = find_code_block(PAGE_NAME, "./back-up").splitlines()
         cluster.run_command("snapshot", "create", "data@monday")
         change_volume(0)
         cluster.run_command("snapshot", "create", "data@tuesday")
         tuesday_data = bytes(data)
-        run_script(find_documented_commands("nbdcopy"))
+        run_script(find_code_block(PAGE_NAME, "nbdcopy"))
         run_through_crash(tuesday_command, "tuesday.tmp", "controller-1")
         cluster.run_command("snapshot", "delete", "data@monday")
         cluster.run_command("volume", "resize", "data", "--size", 64 * MIB + 512)
@@ -104,7 +96,7 @@ def test_the_documented_backups_restore_through_controller_crashes(start_cluster
         cluster.run_command("snapshot", "create", "data@wednesday")
         open_disk(cluster, "data").write(os.urandom(8 * MIB))
         run_through_crash(wednesday_command, "wednesday.tmp", "controller-3")
-        run_script(find_documented_commands("volume create restored"))
+        run_script(find_code_block(PAGE_NAME, "volume create restored"))
     assert_contents(cluster, "restored", bytes(data))
     assert (scratch_directory / "wednesday.qcow2").stat().st_size < 28 * MIB
     run_script("qemu-img convert -f qcow2 -O raw tuesday.qcow2 tuesday.img")
@@ -114,9 +106,8 @@ def test_the_documented_backups_restore_through_controller_crashes(start_cluster
 
 def test_the_documented_snapshots_schedules_rollbacks_and_clones(cluster):
     def run_commands(text):
-        run_tool("bash", "-e", "-c", find_documented_commands(text),
-                 env={**cluster.get_environment(),
-                      "PATH": f"{find_binary().parent}:{os.environ['PATH']}"})
+        run_tool("bash", "-e", "-c", find_code_block(PAGE_NAME, text),
+                 env=add_binary_to_path(cluster.get_environment()))
 
     data = {name: create_filled_volume(cluster, name, MIB)
             for name in ("data", "log", "archive", "debian")}

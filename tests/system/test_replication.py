@@ -11,11 +11,11 @@ import struct
 import subprocess
 import threading
 import time
-from pathlib import Path
 
 import nbd
 import pytest
 
+from documented_commands import add_binary_to_path, find_code_block
 from harness import find_binary, wait_until
 from library_host import Host, expect_error
 from node_metrics import list_values
@@ -23,7 +23,6 @@ from test_pool_space import SMALL_POOL, fill_pool
 from volume_data import (BLOCK_SIZE, LONG_DESTAGE_AGE, MIB, assert_contents, create_filled_volume,
                          open_disk, overwrite_volume, run_tool)
 
-PAGE_PATH = Path(__file__).parents[2] / "docs" / "replication.md"
 SMALL_CLUSTER = {"controllers": 2, "pool_nodes": 2}
 COUNTER_FORMAT = "<Q"
 # A copy of 16 MiB then takes a minute.
@@ -123,10 +122,8 @@ def link_client_files(directory, main, standby):
 
 def run_documented_commands(text, directory):
     """`directory` has been passed to link_client_files."""
-    [block] = [block for block in re.findall(r"```sh\n(.*?)```", PAGE_PATH.read_text(), re.DOTALL)
-               if text in block]
-    return run_tool("bash", "-e", "-o", "pipefail", "-c", block, cwd=directory,
-                    env={**os.environ, "PATH": f"{find_binary().parent}:{os.environ['PATH']}"})
+    return run_tool("bash", "-e", "-o", "pipefail", "-c", find_code_block("replication.md", text),
+                    cwd=directory, env=add_binary_to_path(os.environ))
 
 
 @contextlib.contextmanager
@@ -381,7 +378,7 @@ def test_a_newer_round_or_a_failover_stops_a_paused_replicator(link):
     assert list_snapshot_names(target, "disk")[1:] == ["second"]
 
 
-def test_the_source_s_volumes_change(link):
+def test_replicas_follow_the_changes_of_their_sources(link):
     source, target = link.source, link.target
     create_filled_volume(source, "a", 2 * MIB + 512)
     create_filled_volume(source, "b", MIB, "write-through")
@@ -482,7 +479,7 @@ def test_guards_protect_the_target(library, link):
     assert disk.read(2 * MIB) == data
     link.run_round("--snapshot", "fourth", "--accept-data-loss", "--detach")
     link.assert_copies("fourth")
-    # The client that was cut off is still connected.
+    # The client whose requests fail is still connected.
     link.send_snapshot("fifth")
     target.run_command("volume", "rollback", "disk@fifth", "--accept-data-loss")
     with pytest.raises(nbd.Error):

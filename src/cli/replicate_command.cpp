@@ -6,8 +6,8 @@
 namespace symblock {
 namespace {
 
-struct ReplicateOptions {
-  Replication replication;
+struct ReplicateArguments {
+  ReplicationOptions replication;
   std::filesystem::path target_config_path;
   bool runs_once = false;
 };
@@ -23,7 +23,7 @@ void print_round(const Json& round) {
 }  // namespace
 
 void add_replicate_command(CLI::App& root, CommandOptions& client) {
-  const auto options = std::make_shared<ReplicateOptions>();
+  const auto options = std::make_shared<ReplicateArguments>();
   const auto replicate = [options, &client](ClusterConnection& connection) {
     if (options->target_config_path.empty()) throw UsageError("--target-config is empty");
     Replicator replicator(connection,
@@ -34,7 +34,7 @@ void add_replicate_command(CLI::App& root, CommandOptions& client) {
   };
   CLI::App& command = add_client_command(
       root, "replicate", "Send a schedule's snapshots to another cluster", client, replicate);
-  Replication& replication = options->replication;
+  ReplicationOptions& replication = options->replication;
   command.add_option("SCHEDULE", replication.schedule_name, "The schedule")->required();
   command.add_option("--target-config", options->target_config_path, "The target's client file")
       ->type_name("FILE")

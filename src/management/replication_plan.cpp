@@ -35,7 +35,7 @@ bool are_copies(const Snapshot& first, const Snapshot& second) {
 
 class ReplicationPlanner {
  public:
-  ReplicationPlanner(ReplicationPlan& plan, const Replication& replication)
+  ReplicationPlanner(ReplicationPlan& plan, const ReplicationOptions& replication)
       : plan_(plan),
         replication_(replication),
         source_map_(*plan.source_map),
@@ -230,7 +230,7 @@ class ReplicationPlanner {
   }
 
   ReplicationPlan& plan_;
-  const Replication& replication_;
+  const ReplicationOptions& replication_;
   const ClusterMap& source_map_;
   const ClusterMap& target_map_;
   SnapshotLists source_snapshots_;
@@ -252,7 +252,7 @@ const Schedule& require_schedule(const ClusterMap& map, const std::string& name)
 }
 
 ReplicationPlan plan_replication(MapPointer source_map, MapPointer target_map,
-                                 const Replication& replication) {
+                                 const ReplicationOptions& replication) {
   ReplicationPlan plan{.source_map = std::move(source_map), .target_map = std::move(target_map)};
   ReplicationPlanner(plan, replication).complete_plan();
   return plan;

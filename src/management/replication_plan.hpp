@@ -8,7 +8,7 @@
 
 namespace symblock {
 
-struct Replication {
+struct ReplicationOptions {
   std::string schedule_name;
   std::string snapshot_name;      // If not empty, it is sent instead of the schedule's newest.
   bool accept_data_loss = false;  // Overwrites targets that may have data that the source lacks.
@@ -43,8 +43,8 @@ const Snapshot* find_newest_snapshot(const ClusterMap& map, const Schedule& sche
 const Schedule& require_schedule(const ClusterMap& map, const std::string& name);
 
 // `source_map` was fetched after `target_map`. Throws GuardError if the round could destroy data
-// that only the target has, and CommandError for any other obstacle.
+// that only the target has, and CommandError for any other failed precondition.
 ReplicationPlan plan_replication(MapPointer source_map, MapPointer target_map,
-                                 const Replication& replication);
+                                 const ReplicationOptions& replication);
 
 }  // namespace symblock

@@ -21,7 +21,7 @@ void make_durable(ClusterConnection& connection, std::span<const VolumeSnapshot>
 class ReplicationRound {
  public:
   ReplicationRound(ClusterConnection& source, ClusterConnection& target,
-                   const Replication& replication)
+                   const ReplicationOptions& replication)
       : source_(source), target_(target), replication_(replication) {}
 
   Json run() {
@@ -95,7 +95,7 @@ class ReplicationRound {
     send_hold(ids, 0);
   }
 
-  // Renames and creates replicas, so that each has its source's name. Returns whether it did any.
+  // Creates the missing replicas, and gives each its source's name. Returns false without a change.
   bool prepare_replicas() {
     std::vector<const VolumePair*> renamed_pairs;
     AdminRequest creation{.operation = AdminOperation::kCreateReplicas};
@@ -289,7 +289,7 @@ class ReplicationRound {
 
   ClusterConnection& source_;
   ClusterConnection& target_;
-  const Replication& replication_;
+  const ReplicationOptions& replication_;
   ReplicationPlan plan_;
   std::vector<VolumePair> written_pairs_;  // Those that need a copy, or become replicas.
   MapPointer round_map_;
@@ -309,7 +309,7 @@ MapPointer fetch_current_map(ClusterConnection& connection, std::string_view sid
 }
 
 Json run_replication_round(ClusterConnection& source, ClusterConnection& target,
-                           const Replication& replication) {
+                           const ReplicationOptions& replication) {
   return ReplicationRound(source, target, replication).run();
 }
 

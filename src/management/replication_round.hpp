@@ -32,6 +32,6 @@ MapPointer fetch_current_map(ClusterConnection& connection, std::string_view sid
 // The connections share a reactor. Returns a description of the target's group. Throws
 // CommandError.
 Json run_replication_round(ClusterConnection& source, ClusterConnection& target,
-                           const Replication& replication);
+                           const ReplicationOptions& replication);
 
 }  // namespace symblock

@@ -13,7 +13,7 @@ constexpr Duration kMaxRetryDelay = std::chrono::seconds(60);
 }  // namespace
 
 Replicator::Replicator(ClusterConnection& source, const ClientConfig& target_config,
-                       Replication replication)
+                       ReplicationOptions replication)
     : source_(source),
       target_(target_config, source.get_notice_handler(), std::make_shared<ConnectionGroup>(),
               source.share_reactor()),
@@ -33,7 +33,7 @@ Json Replicator::run_once() {
   const Timestamp deadline = source_.get_reactor().get_time() + kAdminTimeout;
   while (replication_.snapshot_name.empty() && fetch_newest_id() == 0 &&
          source_.get_reactor().get_time() < deadline) {
-    wait(kPollInterval / 10);
+    run_reactor_for(kPollInterval / 10);
   }
   return run_replication_round(source_, target_, replication_);
 }
@@ -48,7 +48,7 @@ void Replicator::run_continuously(const RoundHandler& handle_round) {
       handled_id = id;
       retry_delay = kMinRetryDelay;
       other_round_timeout = kMaxRetryDelay;
-      wait(kPollInterval);
+      run_reactor_for(kPollInterval);
     } catch (const GuardError&) {
       throw;
     } catch (const SupersededError& error) {
@@ -65,7 +65,7 @@ void Replicator::run_continuously(const RoundHandler& handle_round) {
       }
       source_.report_warning(
           fmt::format("{}; the next attempt is in {}", error.what(), format_duration(retry_delay)));
-      wait(retry_delay);
+      run_reactor_for(retry_delay);
       retry_delay = std::min(2 * retry_delay, kMaxRetryDelay);
     }
   }
@@ -82,11 +82,11 @@ void Replicator::wait_for_other_round(const SupersededError& error, Duration tim
   const Timestamp deadline = source_.get_reactor().get_time() + timeout;
   while (!error.has_round_ended(*target_.get_map()) &&
          source_.get_reactor().get_time() < deadline) {
-    wait(kPollInterval);
+    run_reactor_for(kPollInterval);
   }
 }
 
-void Replicator::wait(Duration duration) {
+void Replicator::run_reactor_for(Duration duration) {
   UringReactor& reactor = source_.get_reactor();
   const Timestamp deadline = reactor.get_time() + duration;
   for (Timestamp now = reactor.get_time(); now < deadline; now = reactor.get_time()) {

@@ -12,7 +12,8 @@ class Replicator {
   // Each round's result is described as by run_replication_round.
   using RoundHandler = std::function<void(const Json&)>;
 
-  Replicator(ClusterConnection& source, const ClientConfig& target_config, Replication replication);
+  Replicator(ClusterConnection& source, const ClientConfig& target_config,
+             ReplicationOptions replication);
 
   Json run_once();
   // Runs a round for each new snapshot, and repeats those that fail. Ends only with an error that
@@ -23,11 +24,11 @@ class Replicator {
   // Returns the ID of the schedule's newest snapshot, or 0.
   SnapshotId fetch_newest_id();
   void wait_for_other_round(const SupersededError& error, Duration timeout);
-  void wait(Duration duration);
+  void run_reactor_for(Duration duration);
 
   ClusterConnection& source_;
   ClusterConnection target_;
-  Replication replication_;
+  ReplicationOptions replication_;
 };
 
 }  // namespace symblock

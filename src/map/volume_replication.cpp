@@ -78,8 +78,7 @@ void delete_excess_snapshots(MapEditor& editor, std::span<const ReplicaChange> r
 
 VolumeOrigin get_volume_origin(const ClusterMap& map, const Volume& volume) {
   if (volume.origin.volume_id != 0) return volume.origin;
-  // A cluster that is set up anew from its old files has the same cluster_id, and reuses volume
-  // IDs.
+  // A cluster that is created again from its files keeps its cluster_id, and reuses volume IDs.
   return {map.settings.cluster_id ^ map.settings.history_id, volume.id};
 }
 

@@ -30,7 +30,7 @@ Result<void> check_volumes_closable(const ClusterMap& map, const KeptCuts& kept_
       continue;
     }
     const Volume& volume = *map.find_volume(attachment.volume_id);
-    // The clients of a closed volume have been cut off already.
+    // The requests of a closed volume's clients fail already.
     if (volume.rollback_version != 0) continue;
     return make_error(EBUSY, "volume {:?} is attached by {:?}", volume.name,
                       get_client_name(map, attachment));

@@ -40,7 +40,7 @@ class NbdGuestPath final : public GuestPath, private StreamHandler {
   }
 
   void submit(const GuestCommand& command) override {
-    static const std::map<RequestType, uint16_t> kCommands{
+    static const std::map<RequestType, uint16_t> command_codes{
         {RequestType::kRead, nbd::kCommandRead},
         {RequestType::kWrite, nbd::kCommandWrite},
         {RequestType::kTrim, nbd::kCommandTrim},
@@ -48,9 +48,9 @@ class NbdGuestPath final : public GuestPath, private StreamHandler {
     read_sizes_[command.id] = command.type == RequestType::kRead ? command.length : 0;
     ByteVector bytes;
     append_value(
-        bytes,
-        nbd::RequestHeader{nbd::kRequestMagic, command.is_fua ? nbd::kFlagFua : uint16_t{0},
-                           kCommands.at(command.type), command.id, command.offset, command.length});
+        bytes, nbd::RequestHeader{nbd::kRequestMagic, command.is_fua ? nbd::kFlagFua : uint16_t{0},
+                                  command_codes.at(command.type), command.id, command.offset,
+                                  command.length});
     append_bytes(bytes, command.data);
     send_bytes(bytes);
   }

@@ -83,6 +83,8 @@ uint64_t count_duplicates() {
          test_hooks.probe_counts["controller.duplicate_rewritten"];
 }
 
+uint64_t count_covered_writes() { return test_hooks.probe_counts["controller.write_covered"]; }
+
 // A trim of part of a block writes that block.
 bool is_block_written(const HostRequest& request, uint64_t block) {
   return request.type == RequestType::kWrite ||
@@ -403,6 +405,7 @@ void PromiseChecker::check_pool_losses(const ClusterMap& map) {
 void PromiseChecker::begin_request(HostRequest& request) {
   request.invocation_time = ++event_time_;
   request.initial_duplicate_count = count_duplicates();
+  request.initial_covered_count = count_covered_writes();
   const auto change = policy_changes_.find(request.volume.id);
   request.policy_version =
       change == policy_changes_.end() ? get_map()->version : change->second.first_version;
@@ -569,7 +572,11 @@ bool PromiseChecker::is_space_error_justified(const HostRequest& request) const 
   if (environment_.options.may_fill_file_system) {
     // A repeated FUA trim is answered by a flush, which also destages its slice's other blocks.
     const bool may_be_repeated = count_duplicates() != request.initial_duplicate_count;
+    // So is a trim that a write has covered, if it needs the disks.
+    const bool may_be_covered = request.type == RequestType::kTrim &&
+                                count_covered_writes() != request.initial_covered_count;
     return request.type == RequestType::kFlush || (request.is_fua && may_be_repeated) ||
+           may_be_covered ||
            std::ranges::any_of(blocks, std::bind_front(is_block_written, std::cref(request)));
   }
   // It may copy an inherited block, or add a tombstone.

@@ -29,6 +29,7 @@ struct HostRequest : BlockRequest {
   MapVersion policy_version = 0;  // The oldest map version whose policy may apply to it.
   size_t history_index = 0;
   uint64_t initial_duplicate_count = 0;  // In the whole cluster, at the invocation.
+  uint64_t initial_covered_count = 0;    // Likewise.
   bool is_complete = false;
   int error = 0;
 };

@@ -41,3 +41,8 @@ Costs that follow from the design and break no promise went to the pages on limi
 
 No known seed drains a healthy controller any more. QEMU's migration without an agent is refused by design, but only a real guest would show the stuck disk.
 Stalls under load and evictions on noisy machines depend on CPU time, which the simulator does not charge.
+
+## Large writes behind a slow link
+
+Their expected failure stopped failing: in eight seeds, 48 hosts took 29 to 38 s, and one host 32 s, against a limit of 45 s. No change was aimed at it, and real processes
+were not measured again. So the script is an ordinary test, and the known issue stays, without an expected failure.

@@ -255,7 +255,10 @@ TEST(SpaceReservation, OverwritesAcrossSlicesDoNotExhaustTheCreditOfAnUnreachabl
 void expect_need_for_rule(std::string_view rule, const std::function<void(Scenario&)>& script,
                           const ClusterOptions& options) {
   EXPECT_EQ(run_script(script, options, 1), "");
-  EXPECT_NE(run_script(script, options, 1, rule), "");
+  // The placement of a seed can leave enough space without the rule.
+  EXPECT_TRUE(std::ranges::any_of(std::array{1U, 2U, 3U, 4U}, [&](uint64_t seed) {
+    return !run_script(script, options, seed, rule).empty();
+  }));
 }
 
 // Returns the first blocks of the first `count` extents whose slice satisfies `is_selected`.

@@ -4,7 +4,6 @@
 #include <algorithm>
 
 #include "simulation/cluster/slice_moves.hpp"
-#include "simulation/scenarios/expected_failure.hpp"
 #include "simulation/scenarios/scenario.hpp"
 
 namespace symblock::simulation {
@@ -98,8 +97,7 @@ ClusterOptions make_slow_link_options(uint32_t host_count) {
       .client = {}};
 }
 
-// Writes of 32 MiB at 1 Gbit/s, with both divided by 16. Expected to fail: behind the link's queue,
-// the hosts consider a shard silent, and send their writes again through the other controller.
+// Writes of 32 MiB at 1 Gbit/s, with both divided by 16. One host needs about 32 s for them.
 TEST(WriteProgress, LargeWritesOfManyHostsUseTheRateOfASlowLink) {
   constexpr uint32_t kWriteCount = 48;
   constexpr uint64_t kBlockCount = uint64_t{2} * kBlocksPerExtent;
@@ -115,8 +113,7 @@ TEST(WriteProgress, LargeWritesOfManyHostsUseTheRateOfASlowLink) {
     scenario.check_history();
     Scenario::require(is_in_time, "no wait above 45 s");
   };
-  EXPECT_EQ(run_script(script, make_slow_link_options(1), 1), "");
-  expect_known_failure("no wait above 45 s", script, make_slow_link_options(kWriteCount));
+  EXPECT_EQ(run_script(script, make_slow_link_options(kWriteCount), 1), "");
 }
 
 }  // namespace

@@ -52,7 +52,11 @@ class ReplicationPlanner {
     }
     choose_snapshot();
     for (const VolumePair& pair : plan_.pairs) {
-      if (plan_.needs_copy(pair)) check_copy(pair);
+      if (plan_.needs_copy(pair)) {
+        check_copy(pair);
+      } else {
+        check_base_current(pair);
+      }
     }
   }
 
@@ -117,22 +121,24 @@ class ReplicationPlanner {
   }
 
   void refuse_without_acceptance(const VolumePair& pair, std::string_view cause) const {
-    if (replication_.accept_data_loss) return;
-    throw GuardError({"--accept-data-loss"},
-                     "target volume '{}' {}; to overwrite it anyway, add --once --accept-data-loss",
-                     pair.target->name, cause);
+    if (!replication_.accept_data_loss) {
+      throw GuardError(
+          {"--accept-data-loss"},
+          "target volume '{}' {}; to overwrite it anyway, add --once --accept-data-loss",
+          pair.target->name, cause);
+    }
+    // The option applies to the names that the operator knows from the schedule. A source that was
+    // restored from an older copy reuses volume IDs, so the two volumes may be unrelated.
+    if (pair.target->name == pair.source->name) return;
+    throw CommandError(EEXIST,
+                       "target volume '{0}' has the origin of source volume '{1}', but {2}; to "
+                       "overwrite it anyway, rename it to '{1}'",
+                       pair.target->name, pair.source->name, cause);
   }
 
   void choose_base(VolumePair& pair) {
     const Volume& target = *pair.target;
     if (!target.is_replica) {
-      // The options apply to the names that the operator knows from the schedule.
-      if (replication_.accept_data_loss && target.name != pair.source->name) {
-        throw CommandError(EEXIST,
-                           "target volume '{0}' is the copy of '{1}', but is not a replica and has "
-                           "another name; to overwrite it anyway, rename it to '{1}'",
-                           target.name, pair.source->name);
-      }
       refuse_without_acceptance(pair, "is not a replica, so hosts may have written it");
     }
     const auto& sources = source_snapshots_[pair.source->id];
@@ -204,6 +210,16 @@ class ReplicationPlanner {
     if (plan_.snapshot != nullptr) return;
     throw CommandError(EAGAIN, "schedule '{}' has no new snapshot of all its volumes{}{}",
                        plan_.schedule->name, plan_.warning.empty() ? "" : ": ", plan_.warning);
+  }
+
+  // A replica's snapshot for a failover never moves to an older one.
+  void check_base_current(const VolumePair& pair) const {
+    const Volume& target = *pair.target;
+    if (!target.is_replica || pair.target_base->cut_version >= target.rollback_cut_version) return;
+    throw CommandError(EAGAIN,
+                       "target volume '{}' already has the snapshot '{}', and a newer one; send a "
+                       "new snapshot",
+                       target.name, plan_.snapshot->name);
   }
 
   void check_copy(const VolumePair& pair) {

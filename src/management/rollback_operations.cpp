@@ -192,14 +192,19 @@ void reopen_volumes(ClusterConnection& connection, const VolumeRollback& rollbac
   AdminRequest request{.operation = AdminOperation::kFinishRollback,
                        .names = rollback.names,
                        .rollback_version = map->version};
+  bool has_replica = false;
   for (const std::string& name : rollback.names) {
     const Volume& volume = require_volume(*map, name);
+    has_replica |= volume.is_replica;
     if (volume.rollback_version != 0) request.ids.push_back(volume.id);
   }
   if (!rollback.accept_data_loss && !request.ids.empty()) {
     throw GuardError({"--accept-data-loss"},
-                     "the volumes may have blocks from both before and after their snapshots; to "
-                     "reopen them anyway, add --accept-data-loss");
+                     "the volumes may have blocks from both before and after their snapshots; {}to "
+                     "reopen them anyway, add --accept-data-loss",
+                     has_replica ? "reopening a replica ends its replication, and 'symblock volume "
+                                   "rollback' is the failover; "
+                                 : "");
   }
   connection.apply_change(request);
 }

@@ -21,7 +21,7 @@ from library_host import Host, expect_error
 from node_metrics import list_values
 from test_pool_space import SMALL_POOL, fill_pool
 from volume_data import (BLOCK_SIZE, LONG_DESTAGE_AGE, MIB, assert_contents, create_filled_volume,
-                         open_disk, overwrite_volume, run_tool)
+                         detach_after_last_request, open_disk, overwrite_volume, run_tool)
 
 SMALL_CLUSTER = {"controllers": 2, "pool_nodes": 2}
 COUNTER_FORMAT = "<Q"
@@ -215,7 +215,9 @@ def test_failover_and_failback_under_load_and_through_crashes(start_cluster, scr
     failover_data = {name: read_export(main, get_failover_snapshot(standby, name))
                      for name in ("data", "log")}
 
+    interrupted_disk = open_disk(main, "data")
     main.kill_nodes(*main.get_node_names())
+    del interrupted_disk
     run_documented_commands("failover_snapshot", scratch_directory)
     for name, data in failover_data.items():
         assert_contents(standby, name, data)
@@ -235,6 +237,10 @@ def test_failover_and_failback_under_load_and_through_crashes(start_cluster, scr
     open_disk(standby, "data").write(os.urandom(MIB), 5 * MIB)
     final_data = {name: read_export(standby, name) for name in ("data", "log")}
     output = run_documented_commands("snapshot=switch", scratch_directory)
+    with pytest.raises(nbd.Error, match="server policy"):
+        open_disk(main, "data")
+    for name in ("data", "log"):
+        detach_after_last_request(main, name)
     assert re.search(r"^copied +1(\.0+)? MiB$", output, re.MULTILINE), output
     for name, data in final_data.items():
         assert_contents(main, name, data)
@@ -281,6 +287,57 @@ def test_a_failback_overwrites_no_volume_of_another_name(link):
     data = create_filled_volume(main, "unrelated", MIB)
     reverse_link.send_snapshot("second", "--accept-data-loss", "--detach")
     assert_contents(main, "unrelated", data)
+
+
+def test_a_source_from_an_older_copy_overwrites_no_unrelated_replica(link, scratch_directory):
+    source, target = link.source, link.target
+    create_filled_volume(source, "disk", MIB)
+    link.create_schedule("disk")
+    link.send_snapshot("first")
+    source.stop()
+    copy_directory = scratch_directory / "copy"
+    run_tool("cp", "--archive", "--sparse=always", source.directory, copy_directory)
+    source.start()
+    data = create_filled_volume(source, "orders", MIB)
+    source.run_command("schedule", "set", "hourly", "--add", "orders")
+    link.send_snapshot("second")
+    source.destroy()
+    shutil.rmtree(source.directory)
+    shutil.move(copy_directory, source.directory)
+    source.start()
+    assert "already has the snapshot 'first'" in link.get_error("--accept-data-loss")["message"]
+
+    # It gets the ID of "orders".
+    create_filled_volume(source, "payroll", MIB)
+    source.run_command("schedule", "set", "hourly", "--add", "payroll")
+    link.create_snapshot("third")
+    error = link.get_error("--snapshot", "third", "--accept-data-loss")
+    assert "rename it to 'payroll'" in error["message"]
+    target.run_command("volume", "clone", "orders@second", "kept")
+    target.run_command("volume", "rename", "orders", "payroll")
+    link.run_round("--snapshot", "third", "--accept-data-loss")
+    link.assert_copies("third")
+    assert_contents(target, "kept", data)
+
+
+@pytest.mark.xfail(reason="a hold has the same snapshots for all volumes of a schedule",
+                   strict=True, raises=pytest.fail.Exception)
+def test_an_undeleted_volume_keeps_its_base(link):
+    source = link.source
+    for name in ("data", "log"):
+        source.create_volume(name, MIB)
+    link.create_schedule("data", "log", keep_count=1)
+    base_name = link.run_round()["snapshot"]
+    source.run_command("volume", "delete", "log", "--accept-data-loss", "--with-snapshots")
+    source.run_command("snapshot", "create", "data@second")
+    link.run_round("--snapshot", "second")
+    source.run_command("volume", "undelete", "log")
+    source.run_command("schedule", "set", "hourly", "--every", "1s")
+    wait_until(lambda: base_name not in list_snapshot_names(source, "data"), "an expiration")
+    result = source.run_command(*link.arguments, "--once", expected_status=None)
+    if "which the source lacks" in result.stderr:
+        pytest.fail(result.stderr)
+    assert result.returncode == 0, result.stderr
 
 
 def test_an_interrupted_failover_still_names_its_snapshot(link):
@@ -335,6 +392,7 @@ def test_the_changes_of_both_sides_are_merged_across_several_listings(link):
     snapshot_name = link.run_round()["snapshot"]
     refusal = target.get_error("volume", "rollback", f"disk@{snapshot_name}")
     assert "ends its replication" in refusal["message"]
+    assert "ends its replication" in target.get_error("volume", "reopen", "disk")["message"]
     target.run_command("volume", "rollback", f"disk@{snapshot_name}", "--accept-data-loss")
     # The source's first listing ends after 1,024 extents, within this range.
     target_disk = open_disk(target, "disk")

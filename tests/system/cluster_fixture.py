@@ -30,6 +30,8 @@ DESTAGED_WRITES = [(0, 16 * BLOCK_SIZE, 1), (MIB - 1024, 4 * BLOCK_SIZE, 2),
 DIRTY_WRITES = [(512, BLOCK_SIZE, 4), (3 * MIB - 512, 2 * BLOCK_SIZE, 5),
                 (5 * MIB, BLOCK_SIZE, None),
                 *((index * MIB + BLOCK_SIZE, BLOCK_SIZE, 6) for index in range(8, 16))]
+# From 0.4.0 on: the tag of each of the first three blocks of a volume, its snapshot and its clone.
+SNAPSHOT_BLOCK_TAGS = {"image@first": [7, 7, 7], "image": [8, 7, None], "clone": [7, 9, None]}
 
 
 def make_data(volume_name, offset, length, tag):
@@ -45,6 +47,11 @@ def get_expected_contents(volume_name):
     for offset, length, tag in DESTAGED_WRITES + DIRTY_WRITES:
         contents[offset:offset + length] = make_data(volume_name, offset, length, tag)
     return contents
+
+
+def get_expected_blocks(export_name):
+    return b"".join(make_data("image", index * BLOCK_SIZE, BLOCK_SIZE, tag)
+                    for index, tag in enumerate(SNAPSHOT_BLOCK_TAGS[export_name]))
 
 
 class FixtureCluster(Cluster):
@@ -112,6 +119,30 @@ def apply_writes(cluster, writes):
                 disk.write(make_data(name, offset, length, tag), offset)
 
 
+def write_changed_blocks(cluster, export_name):
+    disk = Disk(cluster.get_volume_uri(export_name))
+    for index, tag in enumerate(SNAPSHOT_BLOCK_TAGS[export_name]):
+        offset = index * BLOCK_SIZE
+        if tag is None:
+            disk.trim(BLOCK_SIZE, offset)
+        elif tag != SNAPSHOT_BLOCK_TAGS["image@first"][index]:
+            disk.write(make_data("image", offset, BLOCK_SIZE, tag), offset)
+
+
+def create_snapshot_and_settings(cluster):
+    cluster.create_volume("image", 3 * BLOCK_SIZE, "write-through")
+    Disk(cluster.get_volume_uri("image")).write(get_expected_blocks("image@first"), 0)
+    for line in ["snapshot create image@first --durable", "snapshot hold image@first",
+                 "volume clone image@first clone",
+                 "volume set clone --policy write-through --max-iops 5000 --weight 7",
+                 "schedule create daily clone --every 24h --keep 3",
+                 "host create initiator --nqn nqn.initiator -o -", "host grant initiator clone",
+                 f"admin create monitor --role viewer -o {cluster.directory}/monitor.toml"]:
+        cluster.run_command(*line.split())
+    for name in ("image", "clone"):
+        write_changed_blocks(cluster, name)
+
+
 def write_archive(directory, cache_directory):
     with Cluster(directory, OPTIONS) as cluster:
         for name, policy in VOLUME_POLICIES.items():
@@ -119,6 +150,7 @@ def write_archive(directory, cache_directory):
         cluster.run_command("host", "create", "host", "--output", directory / "host.toml")
         cluster.run_command("host", "grant", "host", "back")
         apply_writes(cluster, DESTAGED_WRITES)
+        create_snapshot_and_settings(cluster)
         cluster.stop()
         cluster.start()  # Ends the planned stop.
         cluster.kill_nodes(*cluster.get_node_names())
@@ -135,7 +167,8 @@ def write_archive(directory, cache_directory):
                  "--owner=0", "--group=0", "--numeric-owner", "--mtime=@0",
                  "--exclude=*.tmp", "--exclude=member.key", "--exclude=member.crt",
                  "--file", ARCHIVE_DIRECTORY / f"{version}.tar.gz",
-                 "cluster.toml", "cluster.key", "client.toml", "host.toml", "caches",
+                 "cluster.toml", "cluster.key", "client.toml", "host.toml", "monitor.toml",
+                 "caches",
                  *(f"{name}.id" for name in cluster.get_node_names("pool")),
                  *(node.name for node in cluster.get_nodes() if node.role not in ("agent", "api")),
                  cwd=directory)

@@ -53,6 +53,8 @@ def list_audit(cluster, *options):
 
 def test_every_command_needs_its_role(start_cluster, scratch_directory):
     cluster = start_cluster(etcd_members=3)
+    target = start_cluster(controllers=2, pool_nodes=2)
+    (scratch_directory / "target").symlink_to(target.directory)
     paths = {role: create_administrator(cluster, role, role) for role in ROLES}
     for line in COMMAND_LINES:
         words = line.format(directory=cluster.directory, output=scratch_directory).split()

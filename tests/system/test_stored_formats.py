@@ -7,8 +7,8 @@ from pathlib import Path
 
 import pytest
 
-from cluster_fixture import (ARCHIVE_DIRECTORY, VOLUME_POLICIES, extract_cluster,
-                             get_expected_contents)
+from cluster_fixture import (ARCHIVE_DIRECTORY, SNAPSHOT_BLOCK_TAGS, VOLUME_POLICIES,
+                             extract_cluster, get_expected_blocks, get_expected_contents)
 from harness import find_binary
 from volume_data import (BLOCK_SIZE, MIB, assert_contents, assert_read_fails, overwrite_volume,
                          run_tool)
@@ -63,6 +63,24 @@ def test_a_killed_cluster_of_each_release_starts_with_all_its_data(stored_cluste
         assert struct.unpack_from("<I", contents, 8) == (CACHE_FORMAT_VERSION,)
     # During an upgrade, the processes of both releases must trust each other's certificates.
     assert authority_path.read_text() == authority
+
+
+@pytest.mark.parametrize("archive_name", sorted(
+    path.name for path in ARCHIVE_DIRECTORY.iterdir() if path.name >= "0.4.0"))
+def test_snapshots_clones_and_settings_are_kept(archive_name, scratch_directory):
+    with (extract_cluster(ARCHIVE_DIRECTORY / archive_name, scratch_directory) as cluster,
+          cluster.run_nodes()):
+        for name in SNAPSHOT_BLOCK_TAGS:
+            assert_contents(cluster, name, get_expected_blocks(name))
+        viewer_options = ["--config", scratch_directory / "monitor.toml"]
+        clone = cluster.run_query("volume", "show", "clone", *viewer_options)
+        assert (clone["max_iops"], clone["weight"]) == (5000, 7)
+        [schedule] = cluster.run_query("schedule", "list")
+        assert (schedule["name"], schedule["keep_count"]) == ("daily", 3)
+        assert cluster.run_query("host", "show", "initiator")["nqn"] == "nqn.initiator"
+        assert cluster.get_error("snapshot", "delete", "image@first")["code"] == "in_use"
+        assert cluster.get_error("balancer", "pause",
+                                 *viewer_options)["code"] == "permission_denied"
 
 
 def test_a_killed_cluster_of_each_release_reports_the_loss_of_its_caches(stored_cluster):

@@ -43,14 +43,14 @@ def add_size_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 @contextlib.contextmanager
-def start_cluster(arguments: argparse.Namespace,
-                  destage_age: str | None = None) -> Iterator[Target]:
+def start_cluster(arguments: argparse.Namespace, destage_age: str | None = None,
+                  nvme: str | None = None) -> Iterator[Target]:
     """The pool's files are in $TMPDIR."""
     options = ClusterOptions(controllers=arguments.controllers, shards=arguments.shards,
                              cache_size=arguments.cache_size, pool_shards=None, pool_capacity=None,
                              etcd_members=None, slices=None, destage_age=destage_age,
                              pool_nodes=arguments.pool_nodes, pool_replicas=arguments.pool_replicas,
-                             pin_shards=arguments.pin_shards)
+                             pin_shards=arguments.pin_shards, nvme=nvme)
     cpus = sorted(os.sched_getaffinity(0))
     host_cpu_count = arguments.threads if arguments.separate_cpus else 0
     os.sched_setaffinity(0, cpus[host_cpu_count:])

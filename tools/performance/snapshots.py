@@ -31,7 +31,7 @@ def time_command(cluster: Cluster, *arguments: str) -> float:
     return round(time.monotonic() - start_time, 3)
 
 
-def keep_volumes(cluster: Cluster) -> str:
+def format_keep_option(cluster: Cluster) -> str:
     """Returns the option with which `symblock bench` does not delete its volumes."""
     return f"--keep={cluster.directory / 'kept'}"
 
@@ -41,8 +41,9 @@ def measure_group(cluster: Cluster, arguments: argparse.Namespace) -> dict[str, 
     names: list[str] = []
     seconds = []
     report = run_bench(
-        cluster, ["--workload=vireo", f"--duration={2 * PHASE_SECONDS}", keep_volumes(cluster),
-                  *format_host_options(arguments), *arguments.bench_options],
+        cluster, ["--workload=vireo", f"--duration={2 * PHASE_SECONDS}",
+                  format_keep_option(cluster), *format_host_options(arguments),
+                  *arguments.bench_options],
         {1: lambda: names.extend(f"{name}@group" for name in cluster.get_volume_names()),
          PHASE_SECONDS: lambda: seconds.append(
              time_command(cluster, "snapshot", "create", *names))})
@@ -60,9 +61,9 @@ def measure_depth(cluster: Cluster, arguments: argparse.Namespace) -> dict[str, 
 
     end_times: list[float] = []
     report = run_bench(
-        cluster, ["--workload=uniform", "--volumes=1", "--set=data_size=64M", keep_volumes(cluster),
+        cluster, ["--workload=uniform", "--volumes=1", "--set=data_size=64M", "--queue-depth=32",
                   f"--hosts={arguments.threads}", f"--threads={arguments.threads}",
-                  "--queue-depth=32", f"--duration={10 * PHASE_SECONDS}"],
+                  format_keep_option(cluster), f"--duration={10 * PHASE_SECONDS}"],
         {1: lambda: take_snapshots(range(1)),
          2 * PHASE_SECONDS: lambda: take_snapshots(range(1, SNAPSHOT_COUNT))})
     rates = [window["ops_per_second"] for window in report["windows"]]

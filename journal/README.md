@@ -346,6 +346,7 @@ of its time. [The manual](../docs/README.md) describes the current one.
 - [Checking what survives an accepted loss](checking-accepted-losses.md)
 - [The time that CI takes](ci-time.md)
 - [An independent check of the promises](independent-check.md)
+- [An independent check of 0.4.0 through every front end](independent-check-0.4.0.md)
 - [The promise check excused too much after a loss](loss-check-exemptions.md)
 - [Verifying every read under load](read-verification.md)
 - [The failures of random seeds](seed-failures.md)

@@ -118,7 +118,8 @@ void ReplicaPlanner::choose_excess_replica(size_t base_index) {
 
 void ReplicaPlanner::start_moves() {
   for (size_t index = 0; index < map_.base_slices.size(); ++index) {
-    if (is_moving(map_, get_base(index))) add_departures(choose_source(get_base(index)), index, 1);
+    if (!is_moving(map_, get_base(index))) continue;
+    add_departures(move_sources_[index] = choose_source(get_base(index)), index, 1);
   }
   size_t move_count = 0;
   for (size_t index = 0; index < map_.base_slices.size(); ++index) {
@@ -228,7 +229,8 @@ bool ReplicaPlanner::is_move_obsolete(const ShardLoad& source, const ShardLoad& 
 void ReplicaPlanner::reassign_copy(size_t base_index, const PoolReplica& copy) {
   const BaseSlice& base = get_base(base_index);
   const ShardLoad& load = get_load(copy.shard);
-  const auto source = is_moving(map_, base) ? std::optional(choose_source(base)) : std::nullopt;
+  const auto source =
+      is_moving(map_, base) ? std::optional(move_sources_.at(base_index)) : std::nullopt;
   const bool is_obsolete = source && is_move_obsolete(get_load(*source), load);
   const int64_t limit_percent = get_copy_limit_percent(map_, base, copy) - kPlanningMarginPercent;
   const bool lacks_space = load.space.get_excess_bytes(limit_percent, -load.departing_bytes) != 0 &&
@@ -240,7 +242,6 @@ void ReplicaPlanner::reassign_copy(size_t base_index, const PoolReplica& copy) {
   if (!is_obsolete && !target) return;
   record_probe("pool.copy_reassigned");
   space_.add_replicas(copy.shard, base_index, -1);
-  if (is_obsolete) add_departures(*source, base_index, -1);
   std::vector<PoolReplica>& replicas = editor_.edit_pool_placement(base_index).pool_replicas;
   const auto replica = std::ranges::find(replicas, copy);
   if (source || copy.since_epoch == map_.version) {
@@ -249,6 +250,9 @@ void ReplicaPlanner::reassign_copy(size_t base_index, const PoolReplica& copy) {
     retain_replica(*replica, map_.version);  // It has the second copy of recent writes.
   }
   if (target) add_replica(base_index, *target, ReplicaState::kSyncing);
+  if (is_obsolete && !is_moving(map_, get_base(base_index))) {
+    add_departures(*source, base_index, -1);
+  }
 }
 
 bool ReplicaPlanner::start_move(size_t base_index) {
@@ -269,6 +273,7 @@ bool ReplicaPlanner::start_move(size_t base_index) {
 void ReplicaPlanner::add_departures(ShardId source, size_t base_index, int64_t count) {
   ShardLoad& load = get_load(source);
   load.departing_count += count;
+  SYMBLOCK_CHECK(load.departing_count >= 0);
   load.departing_bytes += count * space_.estimate_replica_bytes(base_index);
 }
 

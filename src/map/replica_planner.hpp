@@ -76,6 +76,8 @@ class ReplicaPlanner {
   SpaceForecast space_;
   std::map<ShardId, ShardLoad> loads_;             // Of every pool shard that is up.
   std::map<int64_t, TargetBounds> target_bounds_;  // By limit_percent.
+  // By base index, for the moves in progress. Counting a departure can change choose_source.
+  std::map<size_t, ShardId> move_sources_;
 };
 
 }  // namespace symblock

@@ -138,6 +138,26 @@ TEST_F(PoolPlacement, EmptyReplicasDoNotMoveToAFullShard) {
   }
 }
 
+// A cancellation must return the departure to the shard that it was counted for. Another one would
+// seem to gain a replica, and start a move that the next plan cancels.
+TEST_F(PoolPlacement, CancelledMovesDoNotRestart) {
+  for (const char* domain : {"a", "b", "c"}) add_node(domain);
+  plan_replicas();
+  for (const NodeId id : {1, 2, 3}) report_usage(id, 99);
+  add_node("d");
+  ASSERT_TRUE(plan_replicas());
+  ASSERT_FALSE(count_by_shard(ReplicaState::kSyncing).empty());
+  ASSERT_TRUE(commit_transition(store, [](MapEditor& editor) {
+    Node node = *editor.get_map().find_node("pool-4");
+    node.is_draining = true;
+    editor.put_node(node);
+    return Result<void>();
+  }));
+  EXPECT_TRUE(plan_replicas());
+  EXPECT_TRUE(count_by_shard(ReplicaState::kSyncing).empty());
+  EXPECT_FALSE(plan_replicas());
+}
+
 TEST_F(PoolPlacement, UsableBytesExcludeTheLargestDomainAlsoWhileItIsDown) {
   for (const char* domain : {"a", "a", "b", "c", "d"}) add_node(domain);
   plan_replicas();

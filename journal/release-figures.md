@@ -72,6 +72,9 @@ The first guess was 3ef583b5, which limits destage beside commits. It was wrong:
 In the fourth run, the disk went from 8,700 writes/s of 0.6 ms each to 850 of 45 ms, and was 93% busy. No node logged a stall. `dd oflag=direct,dsync bs=4M` into a sparse file on the same disk
 wrote 1,410 to 2,160 MB/s, with one interval of 2 s at 578. So the disk is the limit, but at a third of its sequential rate. The drop came at the same second in all four runs, and was not traced.
 
+`dd` had written zeros. On another VM of that kind, three threads then wrote 4 MiB at a time with `O_DIRECT` and `O_DSYNC`, once with each kind of data. Zeros kept 1.2 to 1.7 GB/s for all 19 GB.
+Random bytes had 1.6 GB/s for 9 s, and then 356 to 532 MB/s for 5 s. So the device alone has such a drop, at the same rate, and the pool's write pattern is probably not its cause.
+
 A calculation, not a trace, explains the 10 s. 400 MB/s over two replicas are 50,000 blocks/s, against a demand of up to 140,000. Shared equally by 3,000 flushing volumes, that is about 20 blocks/s each,
 and a busy volume has all of its 170 blocks dirty.
 

@@ -165,7 +165,7 @@ The guest runs only beside isolated faults, because it cannot accept a loss. vho
 | 13580000116, 15780000063, 12580000496, 5580000422 | Requests of clones wait with the default memory. The first two were traced: the balancer changes their slices 30 times a second, and the simulator's longest move interval is 320 ms instead of 64 s. Splits and merges are not delayed at all. The first also exceeded its CPU time. | Known |
 | 10 others with clones | Each has memory for one to four requests. They were classified by that and their messages. | Known |
 | 11080002102, 11080003123 | Writes wait in a small, nearly full pool while a node is down. They were classified by their final maps. | Known |
-| 8080002305 | A write across slices keeps asking for pool space while a controller is absent, for whose cache the pool withholds it. | Known |
+| 8080002305 | A write across slices keeps asking for pool space while a controller is absent, for whose cache the pool withholds it. | [Documented](../docs/failures.md) |
 
 Seed 149, which CI runs, got `ENOSPC` for a trim on a full file system. A write had covered the trim, so a flush of that write answered it. That is the known issue of full
 file systems, which the checker excused only for repeated FUA trims. It now excuses this case too, so it is less strict, and the issue's expected failures remain.

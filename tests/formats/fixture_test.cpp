@@ -91,11 +91,10 @@ pool::Task<> convert_pool(SimulatedStore& disk) {
 }
 
 TEST_P(FormatFixture, PoolIsReadWholeAfterAPowerLossDuringItsConversion) {
-  constexpr size_t kUsedSize = size_t{1} << 20;
   const ByteVector file = load_file("shard-0.pool");
   bool is_converted = false;
   for (Duration delay{}; !is_converted; delay += std::chrono::microseconds(150)) {
-    SimulatedStore disk(ByteSpan(file).first(kUsedSize));
+    SimulatedStore disk(file);
     const pool::Task<> conversion = convert_pool(disk);
     disk.get_world().run_for(delay);
     is_converted = conversion.await_ready();
@@ -103,8 +102,7 @@ TEST_P(FormatFixture, PoolIsReadWholeAfterAPowerLossDuringItsConversion) {
         !is_converted ||
         disk.get_store().get_index().find_entry({0, {0, kSampleVolumeId}})->page.is_valid());
     disk.cut_power();
-    const ByteVector image = disk.copy_image();
-    const auto contents = read_pool_sample(ByteSpan(image).first(kUsedSize));
+    const auto contents = read_pool_sample(disk.copy_image());
     ASSERT_TRUE(contents) << contents.error().message;
     ASSERT_THAT(*contents, UnorderedElementsAreArray(list_pool_sample_contents()));
   }

@@ -220,4 +220,6 @@ def test_takeover_under_flushes_of_many_volumes_evicts_no_running_controller(sta
     assert [node.name for node in cluster.get_nodes()
             if " has been evicted" in Path(node.log_path).read_text()] == []
     disk.handle.shutdown()
+    # The dirty blocks of the load's deleted volumes would count as those of another volume.
+    wait_until(lambda: cluster.get_status()["dirty_bytes"] == 0, "clean caches")
     assert_durable(cluster, {"disk": data})

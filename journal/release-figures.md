@@ -34,7 +34,53 @@ Other configurations were no better:
 | fcc12b46 | `--threads 11` | 600: 1.3, 9.0, 538 |
 | fcc12b46 | `--threads 8 --shards 3` | 600: 100, 100, 4,421 |
 
-The trials with a recorded history, one shard, three pool replicas and eb77ede did not run, because of two errors in the script that was to start them.
+## Histories, three pool replicas and one shard
+
+These are of 745194fc, with the headline's command, in the order in which they ran.
+
+| VM | Options | Trial | Steal time, % | Controllers; pool nodes, µs per operation |
+|---|---|---|---|---|
+| A | `--history` | **480**: 0.10, 0.48, 275 | 0.1 | 26.6; 1.1 |
+| A | `--pool-replicas 3` | 480: 0.81, 1.95, 383 | 0.6 | 26.9; 1.4 |
+| A | `--pool-replicas 2` | **480**: 0.06, 0.18, 199 | 0.1 | 26.3; 1.1 |
+| A | `--pool-replicas 3` | 560: 3.9, 8.6, 978 | 0.1 | 23.9; 1.2 |
+| A | `--pool-replicas 2` | **560**: 0.06, 0.66, 447 | 0.0 | 23.2; 1.0 |
+| A | `--shards 1` | 346: 2.7, 19, 203 | 0.0 | 20.3; 1.5 |
+| A | `--shards 1` | 294: 0.11, 1.03, 182 | 0.0 | 23.2; 1.7 |
+| A | `--shards 1` | **271**: 0.09, 0.45, 88 | 0.0 | 24.6; 1.9 |
+| B | `--history` | 560: 100, 100, 8,172 | 9.8 | 26.2; 0.8 |
+| B | `--pool-replicas 3` | 480: 0.21, 2.15, 963 | 0.1 | 26.3; 1.4 |
+| B | `--pool-replicas 3` | **420**: 0.05, 0.94, 373 | 0.3 | 28.9; 1.7 |
+
+The histories were written to tmpfs. They had 22,596,142 and 22,746,313 operations, with those of the warm-up, and no violation. Checking them took 14 and 16 s.
+
+Two replicas did not run on VM B. All replicas share one virtual disk and the controllers' CPUs. Why three pass a lower rate was not traced.
+
+## The first working version
+
+eb77ede ran on VM A with its own `symblock bench --workload vireo --hosts 600 --threads 8 --warmup 5 --duration 5`, on one cluster of 8 controllers with one shard and 1 GiB each.
+There was no crash, pinning, steal time or I/O error. The headline's driver was not tried with it.
+
+| k ops/s | p50, µs | p99, µs | Longest stall, ms |
+|---|---|---|---|
+| **50** | 175 | 746 | 3.5 |
+| **80** | 173 | 787 | 2.6 |
+| **128** | 166 | 943 | 5.6 |
+| 205 | 353 | 4,096 | 9.9 |
+
+## Overload, and a snapshot under load
+
+Both are of 745194fc on VM A, with 0.1% steal time. These closed loops, of 8 s each, gave the peak:
+
+| Requests per thread | k ops/s | p50, ms | p99, ms | Longest stall, ms |
+|---|---|---|---|---|
+| 128 | 720 | 0.63 | 32 | 128 |
+| 512 | 738 | 2.2 | 79 | 606 |
+| 4,096 | 634 | 28 | 914 | 3,177 |
+
+The overload's run had 4,071 retries and no wrong answer. The five seconds after its backlog had a p99 of 312, 414, 300, 320 and 291 µs.
+
+The longest stalls in the ten seconds around the snapshot were 2.3, 0.9, 5.0, 1.3, 2.8, 41.8, 1.7, 2.1, 2.0 and 1.4 ms. The command started after the fifth.
 
 ## Latency against the rate
 

@@ -179,3 +179,7 @@ Counts are rounded down to completed groups of 100 seeds. No seed failed the his
 | bf1b3a91 | 19,900 | 21 | 2 |
 | ef9144c5 | 21,600 | 10 | 2 |
 | 7be9c2c5 | 39,700 | 20 | 3 |
+| d0a3e5a8, whose programs are the release's | 20,100 | 6 | 0 |
+
+Of the last six, five have clones and memory for one to four requests, and were classified by that. In 11095001088, which also fails before the planner's fix,
+two shards of a pool with four base slices are full and cannot finish their copies.

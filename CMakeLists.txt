@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(symblock VERSION 0.4.0 LANGUAGES C CXX)
+project(symblock VERSION 0.5.0 LANGUAGES C CXX)
 
 option(SYMBLOCK_TESTS "Build the unit and simulation tests, with probes and rule switches" OFF)
 set(SYMBLOCK_SANITIZERS "" CACHE STRING "Value of -fsanitize=, such as address,undefined")

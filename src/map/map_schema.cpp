@@ -4,7 +4,7 @@
 
 namespace symblock {
 
-const uint32_t kMaxClusterVersion = 4;
+const uint32_t kMaxClusterVersion = kClusterVersion5;
 
 ByteVector encode_change_body(const MapChange& change) { return encode_value(change); }
 

@@ -13,6 +13,8 @@ namespace symblock {
 
 // Nodes of releases before this version cannot run beside newer ones.
 inline constexpr uint32_t kFirstClusterVersion = 4;
+// The formats and messages of release 0.5.0 are written and sent only from this cluster version on.
+inline constexpr uint32_t kClusterVersion5 = 5;
 // The highest ClusterSettings::cluster_version of this program. map/map_schema.cpp defines it.
 extern const uint32_t kMaxClusterVersion;
 

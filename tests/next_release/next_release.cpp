@@ -1,4 +1,4 @@
-// Cluster version 5 of an imaginary next release. It appends the field `resize_count` to Volume,
+// Cluster version 6 of an imaginary next release. It appends the field `resize_count` to Volume,
 // and a table to MapChange.
 //
 // A new member of Volume would recompile the whole program. So in memory the count occupies the
@@ -13,11 +13,11 @@
 
 namespace symblock {
 
-const uint32_t kMaxClusterVersion = 5;
+const uint32_t kMaxClusterVersion = 6;
 
 namespace {
 
-constexpr uint32_t kResizeCountVersion = 5;
+constexpr uint32_t kResizeCountVersion = 6;
 constexpr auto kResizeCount = &Volume::unused_revoked_host_id;
 constexpr size_t kResizeCountIndex = count_fields<Volume>();
 
@@ -49,7 +49,7 @@ msgpack::object append_field(const Value& value, const Field& field, msgpack::zo
 ByteVector encode_change_body(const MapChange& change) {
   if (change.settings.cluster_version < kResizeCountVersion) return encode_value(change);
   msgpack::zone zone;
-  const std::vector<std::string> appended_table{"an entry that version 4 does not know"};
+  const std::vector<std::string> appended_table{"an entry that version 5 does not know"};
   const msgpack::object encoded = append_field(change, appended_table, zone);
   for (size_t index = 0; index < change.volumes.entries.size(); ++index) {
     Volume volume = change.volumes.entries[index];
@@ -72,11 +72,11 @@ Result<MapChange> decode_change_body(ByteSpan body) {
   return change;
 }
 
-decltype(resize_volume) resize_volume_of_version_4 asm("__real_" WRAPPED_SYMBOL);
-decltype(resize_volume) resize_volume_of_version_5 asm("__wrap_" WRAPPED_SYMBOL);
+decltype(resize_volume) resize_volume_of_version_5 asm("__real_" WRAPPED_SYMBOL);
+decltype(resize_volume) resize_volume_of_version_6 asm("__wrap_" WRAPPED_SYMBOL);
 
-Result<void> resize_volume_of_version_5(MapEditor& editor, std::string_view name, uint64_t size) {
-  return resize_volume_of_version_4(editor, name, size).map([&] {
+Result<void> resize_volume_of_version_6(MapEditor& editor, std::string_view name, uint64_t size) {
+  return resize_volume_of_version_5(editor, name, size).map([&] {
     if (editor.get_map().settings.cluster_version < kResizeCountVersion) return;
     Volume volume = *editor.get_map().find_volume(name);
     ++(volume.*kResizeCount);

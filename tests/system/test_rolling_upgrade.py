@@ -1,4 +1,4 @@
-"""Upgrades to the program of tests/next_release, which has cluster version 5 and a new field."""
+"""Upgrades to the program of tests/next_release, which has cluster version 6 and a new field."""
 
 import hashlib
 import json
@@ -21,7 +21,7 @@ OLD_BINARY = find_binary()
 NEW_BINARY = OLD_BINARY.parents[1] / "next_release" / "symblock"
 MACHINES = [[f"controller-{number}", f"pool-{number}"] for number in (1, 2, 3)]
 NODE_NAMES = [name for names in MACHINES for name in names]
-REFUSAL = "the map has format version 5, and this program supports only 1 to 4"
+REFUSAL = "the map has format version 6, and this program supports only 1 to 5"
 FILE_HEADER_SIZE = 16
 CHANGE_HEADER_SIZE = 40
 
@@ -109,23 +109,23 @@ def test_loaded_cluster_is_upgraded_downgraded_and_upgraded_again(start_cluster)
                                              '--set=flush_interval="1s"']):
         restart_machines(NEW_BINARY, cluster, MACHINES[:2])
         assert sorted(get_versions(cluster)["nodes_to_upgrade"]) == MACHINES[2]
-        assert "Other nodes support cluster version 5" in get_warning_text(cluster)
+        assert "Other nodes support cluster version 6" in get_warning_text(cluster)
         assert "controller-3" in cluster.get_error("cluster", "upgrade")["message"]
         restart_machines(NEW_BINARY, cluster, MACHINES[2:])
         assert "'symblock cluster upgrade' finishes" in get_warning_text(cluster)
         cluster.run_command("volume", "resize", "disk", "--size", "2M")
         version, old_fields = wait_for_stored_volume(cluster, "pool-1", "disk", 2 << 20)
-        assert version == 4
+        assert version == 5
 
         restart_machines(OLD_BINARY, cluster, MACHINES)
-        assert get_versions(cluster) == {"cluster_version": 4, "can_upgrade": False,
+        assert get_versions(cluster) == {"cluster_version": 5, "can_upgrade": False,
                                          "nodes_to_upgrade": [], "hosts_to_upgrade": []}
         restart_machines(NEW_BINARY, cluster, MACHINES)
         result = json.loads(run_binary(NEW_BINARY, cluster, "cluster", "upgrade", "--json").stdout)
-        assert (result["previous_cluster_version"], result["cluster_version"]) == (4, 5)
+        assert (result["previous_cluster_version"], result["cluster_version"]) == (5, 6)
         assert "agent" in get_versions(cluster)["hosts_to_upgrade"]
-        assert "from before cluster version 5" in get_warning_text(cluster)
-        assert cluster.run_query("audit", "list")[-1]["request"] == "cluster upgrade to version 5"
+        assert "from before cluster version 6" in get_warning_text(cluster)
+        assert cluster.run_query("audit", "list")[-1]["request"] == "cluster upgrade to version 6"
 
         # The appended field counts resizes. It outlasts a crash, and each node stores it.
         cluster.run_command("volume", "resize", "disk", "--size", "3M")
@@ -135,7 +135,7 @@ def test_loaded_cluster_is_upgraded_downgraded_and_upgraded_again(start_cluster)
         cluster.run_command("volume", "resize", "disk", "--size", "4M")
         for name in NODE_NAMES:
             version, fields = wait_for_stored_volume(cluster, name, "disk", 4 << 20)
-            assert (version, fields[-1]) == (5, 2) and len(fields) > len(old_fields)
+            assert (version, fields[-1]) == (6, 2) and len(fields) > len(old_fields)
         assert open_export(cluster.get_volume_uri("disk")).get_size() == 4 << 20
 
         for name in MACHINES[1]:
@@ -156,7 +156,7 @@ def test_node_that_is_down_during_the_upgrade_needs_the_new_release(start_cluste
     cluster = start_cluster(slices=32)
     cluster.create_volume("disk", "1M")
     result = run_binary(NEW_BINARY, cluster, "cluster", "upgrade")
-    assert result.returncode == 1 and "do not support version 5" in result.stderr
+    assert result.returncode == 1 and "do not support version 6" in result.stderr
     restart_machines(NEW_BINARY, cluster, MACHINES[:2])
     cluster.terminate_nodes(*MACHINES[2])
     assert "pool-3" in cluster.get_error("cluster", "upgrade")["message"]
@@ -165,16 +165,16 @@ def test_node_that_is_down_during_the_upgrade_needs_the_new_release(start_cluste
     data = bytes(range(256)) * 4096
     open_export(cluster.get_volume_uri("disk")).pwrite(data, 0)
 
-    # Their saved maps stay at version 4, so an old process learns of the upgrade from the others.
+    # Their saved maps stay at version 5, so an old process learns of the upgrade from the others.
     node_arguments = {name: cluster.find_process(name).cmdline()[1:] for name in MACHINES[2]}
     cluster.kill_nodes(*MACHINES[2])
-    assert cluster.run_query("cluster", "upgrade")["cluster_version"] == 5
-    assert cluster.run_query("cluster", "upgrade")["previous_cluster_version"] == 5
+    assert cluster.run_query("cluster", "upgrade")["cluster_version"] == 6
+    assert cluster.run_query("cluster", "upgrade")["previous_cluster_version"] == 6
     cluster.run_command("volume", "resize", "disk", "--size", "2M")
     for name in MACHINES[2]:
         require_refusal(cluster, node_arguments[name])
-        assert read_stored_volume(cluster, name, "disk")[0] == 4
-        assert cluster.get_node_status(name)["max_cluster_version"] == 5
+        assert read_stored_volume(cluster, name, "disk")[0] == 5
+        assert cluster.get_node_status(name)["max_cluster_version"] == 6
     start_nodes(NEW_BINARY, cluster, *MACHINES[2])
     wait_for_redundancy(cluster)
     for name in MACHINES[2]:
@@ -183,7 +183,7 @@ def test_node_that_is_down_during_the_upgrade_needs_the_new_release(start_cluste
     assert REFUSAL in cluster.get_error("etcd", "reseed", "--dir", cluster.directory,
                                         "--ignore-unreachable")["message"]
 
-    # An old library or agent that starts now receives a snapshot of version 5.
+    # An old library or agent that starts now receives a snapshot of version 6.
     config_path = cluster.create_host("web", "disk")
     host = Host(library, config_path)
     assert host.read(0, len(data)) == data
@@ -204,7 +204,7 @@ def test_old_etcd_member_detects_its_rollback_after_the_upgrade(define_cluster, 
     with monkeypatch.context() as patch:
         patch.setenv("SYMBLOCK_BINARY", str(NEW_BINARY))
         cluster.start()
-    assert cluster.get_status()["cluster_version"] == get_versions(cluster)["cluster_version"] == 5
+    assert cluster.get_status()["cluster_version"] == get_versions(cluster)["cluster_version"] == 6
     roll_back_second_member(cluster, scratch_directory, restore_without_evidence)
     cluster.start_node("etcd-2")
     cluster.start_node("etcd-3")

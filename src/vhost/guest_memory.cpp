@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "base/test_hooks.hpp"
+
 namespace symblock::vhost {
 namespace {
 
@@ -56,7 +58,14 @@ Result<void> GuestMemory::set_log(const FileDescriptor& file, FileRange range) {
     return make_error(EPROTO, "the log has {} bytes; the limit is {}", range.size, kMaxLogSize);
   }
   return SharedMapping::create(file, range, fault_flag_).map([this](auto mapping) {
+    // QEMU discards its log when a connection closes. If the migration is older than this
+    // connection, an earlier one may have changed any page since QEMU copied it.
+    const bool has_lost_pages = is_awaiting_log() && is_rule_enabled("vhost.restore_dirty_log");
     log_ = std::move(mapping);
+    if (!has_lost_pages) return;
+    for (const MappedRegion& region : regions_) {
+      set_log_bits(region.range.guest_address, region.range.size);
+    }
   });
 }
 
@@ -126,8 +135,11 @@ void GuestMemory::set_log_bits(uint64_t guest_address, uint64_t size) {
     return record_error(make_error(EPROTO, "the dirty log of {} bytes does not cover address {:#x}",
                                    log.size(), guest_address));
   }
-  for (uint64_t page = first_page; page <= last_page; ++page) {
-    std::atomic_ref(reinterpret_cast<uint8_t&>(log[page / 8])).fetch_or(1 << (page % 8));
+  for (uint64_t page = first_page; page <= last_page;) {
+    const uint64_t page_count = std::min(8 - page % 8, last_page + 1 - page);
+    std::atomic_ref(reinterpret_cast<uint8_t&>(log[page / 8]))
+        .fetch_or(((1 << page_count) - 1) << (page % 8));
+    page += page_count;
   }
 }
 

@@ -24,7 +24,8 @@ class GuestMemory {
                            std::span<const FileDescriptor> files);
   Result<void> set_log(const FileDescriptor& file, FileRange range);
   void set_logging(bool is_logging) { is_logging_ = is_logging; }
-  // QEMU enables logging before it sends the log.
+  [[nodiscard]] bool is_logging() const { return is_logging_; }
+  // When QEMU starts the queues during a migration, it enables logging before it sends the log.
   [[nodiscard]] bool is_awaiting_log() const { return is_logging_ && log_ == nullptr; }
 
   // Returns null unless one region has all these addresses of the front end.

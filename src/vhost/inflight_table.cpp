@@ -13,9 +13,29 @@ constexpr std::array<char, 16> kInflightMagic{"symblock-vhost2"};
 // The entries of each queue follow it.
 struct InflightHeader {
   std::array<char, 16> magic = kInflightMagic;
-  DiskIdentity disk;
+  uint64_t cluster_id = 0;
+  uint64_t volume_id = 0;
   GuestState guest{};
 };
+
+Result<void> check_disk_identity(const FileDescriptor& file, const InflightHeader& header,
+                                 uint64_t lineage_offset, const DiskIdentity& disk) {
+  if (header.cluster_id != disk.cluster_id || header.volume_id != disk.volume_id) {
+    return make_error(EACCES,
+                      "the guest was using volume {} of cluster {:#x}, and this is volume {}; "
+                      "restart the guest",
+                      header.volume_id, header.cluster_id, disk.volume_id);
+  }
+  VolumeLineage lineage = disk.lineage;  // A file of 0.4.0 ends at lineage_offset.
+  if (pread(file.get(), &lineage, sizeof lineage, static_cast<off_t>(lineage_offset)) < 0) {
+    return make_file_error("read", "the in-flight table");
+  }
+  if (lineage == disk.lineage) return {};
+  return make_error(EACCES,
+                    "the guest was using another volume with ID {}, from before the cluster was "
+                    "created again or restored; restart the guest",
+                    disk.volume_id);
+}
 
 }  // namespace
 
@@ -27,9 +47,10 @@ Result<FileDescriptor> InflightTable::create_file(const DiskIdentity& disk, uint
   if (queue_count > kMaxQueueCount) {
     return make_error(EPROTO, "{} queues exceed the limit of {}", queue_count, kMaxQueueCount);
   }
-  auto file = create_sealed_memory_file("symblock-inflight", compute_file_size(queue_count));
-  const InflightHeader header{.disk = disk};
+  const InflightHeader header{.cluster_id = disk.cluster_id, .volume_id = disk.volume_id};
   ByteVector bytes(compute_file_size(queue_count));
+  append_value(bytes, disk.lineage);
+  auto file = create_sealed_memory_file("symblock-inflight", bytes.size());
   store_value(bytes.data(), header);
   for (uint16_t index = 0; index < queue_count; ++index) {
     store_value(&bytes[compute_file_size(index)], kEntryUnstarted);
@@ -54,11 +75,9 @@ Result<InflightTable> InflightTable::open_file(const FileDescriptor& file,
   if (header.magic != kInflightMagic) {
     return make_error(EPROTO, "another kind of server has created the in-flight table");
   }
-  if (header.disk != disk && is_rule_enabled("vhost.check_disk_identity")) {
-    return make_error(EACCES,
-                      "the guest was using volume {} of cluster {:#x}, and this is volume {}; "
-                      "restart the guest",
-                      header.disk.volume_id, header.disk.cluster_id, disk.volume_id);
+  if (auto checked = check_disk_identity(file, header, range.size, disk);
+      !checked && is_rule_enabled("vhost.check_disk_identity")) {
+    return tl::unexpected(checked.error());
   }
   return InflightTable(std::move(*mapping));
 }

@@ -7,16 +7,24 @@
 #include <memory>
 
 #include "base/types.hpp"
+#include "map/volume_entries.hpp"
 #include "vhost/shared_mapping.hpp"
 
 namespace symblock::vhost {
+
+// Distinguishes volumes with equal IDs, as in a cluster that was created again or restored.
+struct VolumeLineage {
+  uint64_t history_id = 0;
+  VolumeOrigin origin{};
+
+  bool operator==(const VolumeLineage&) const = default;
+};
 
 // The volume that a device stands for.
 struct DiskIdentity {
   uint64_t cluster_id = 0;
   uint64_t volume_id = 0;
-
-  bool operator==(const DiskIdentity&) const = default;
+  VolumeLineage lineage{};
 };
 
 // What a reconnection must know for successor_check.hpp. A migration does not transfer it.
@@ -41,6 +49,7 @@ inline constexpr InflightEntry kEntryUnstarted = 4 << 16;
 
 class InflightTable {
  public:
+  // The size that the front end knows. The VolumeLineage follows it, except in files of 0.4.0.
   static uint64_t compute_file_size(uint16_t queue_count);
   static Result<FileDescriptor> create_file(const DiskIdentity& disk, uint16_t queue_count);
   // Fails if the file was created for another disk.

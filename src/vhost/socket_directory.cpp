@@ -12,6 +12,7 @@
 #include "base/resource_shortage.hpp"
 #include "io/sockets.hpp"
 #include "map/pinned_name.hpp"
+#include "map/volume_replication.hpp"
 
 namespace symblock::vhost {
 namespace {
@@ -149,12 +150,14 @@ void SocketDirectory::remove_socket(const std::string& name, const Listener& lis
 }
 
 void SocketDirectory::accept_connections(const std::string& name, Listener& listener) {
+  const VolumeLineage lineage{map_->settings.history_id,
+                              get_volume_origin(*map_, *map_->find_volume(listener.volume_id))};
   // A flood on one socket must not stop the others.
   for (int count = 0; count < SOMAXCONN; ++count) {
     FileDescriptor socket(accept4(listener.socket.get(), nullptr, nullptr, SOCK_CLOEXEC));
     listener.has_backlog = socket.is_open() || errno != EAGAIN;
     if (!socket.is_open()) return report_resource_shortage(errno, "accept a vhost-user connection");
-    accept_connection_(std::move(socket), {name, listener.volume_id});
+    accept_connection_(std::move(socket), {name, listener.volume_id, lineage});
   }
 }
 

@@ -22,7 +22,8 @@ tl::unexpected<Error> make_disconnection_error() {
 
 VhostConnection::Transport::Transport(VhostConnection& connection, FileDescriptor descriptor)
     : socket(std::move(descriptor)),
-      device({connection.context_.options.cluster_id, connection.opener_.get_target().volume_id},
+      device({connection.context_.options.cluster_id, connection.opener_.get_target().volume_id,
+              connection.opener_.get_target().lineage},
              socket, connection.context_.watch_descriptor, [&] { connection.schedule(); }),
       socket_watch(connection.context_.watch_descriptor(socket.get_descriptor(), [&] {
         connection.has_socket_event_ = true;

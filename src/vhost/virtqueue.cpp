@@ -17,6 +17,10 @@ uint16_t load_ring_field(std::byte* ring, size_t offset) {
 }
 
 constexpr size_t kRingFlagsOffset = 0;
+// In the used ring's flags, of which drivers test only VRING_USED_F_NO_NOTIFY. It is set while
+// QEMU's dirty log may be the only record of a published request's result. That log ends with the
+// connection, so a migration's destination that sees this flag may lack those results.
+constexpr uint16_t kLoggedResultsFlag = 1 << 15;
 
 size_t get_last_length_offset(uint16_t queue_size) {
   return get_used_entry_offset(queue_size - 1) + offsetof(vring_used_elem, len);
@@ -51,6 +55,13 @@ Result<void> Virtqueue::map_rings(const RingAddresses& addresses) {
 Result<void> Virtqueue::recover_state(uint16_t base_index) {
   used_index_ = load_ring_field(used_ring_, kRingIndexOffset);
   available_index_ = base_index;
+  has_logged_results_ = (load_ring_field(used_ring_, kRingFlagsOffset) & kLoggedResultsFlag) != 0;
+  if (has_logged_results_ && !is_known_ring() && is_rule_enabled("vhost.refuse_lost_results")) {
+    return make_error(EIO,
+                      "the source's agent has ended during the guest's migration, so the guest's "
+                      "memory may lack the data of finished reads; end the source's QEMU, and "
+                      "then restart the guest");
+  }
   if (has_foreign_requests() && is_rule_enabled("vhost.refuse_foreign_requests")) {
     return make_error(EIO,
                       "the queue has requests that another server may execute, as after a "
@@ -72,8 +83,13 @@ Result<void> Virtqueue::recover_state(uint16_t base_index) {
   available_end_ = available_index_;
   const size_t length_offset = get_last_length_offset(size_);
   if (load_value<uint32_t>(used_ring_ + length_offset) == 0) store_used_field(length_offset, 1);
-  store_used_field(kRingFlagsOffset, 0);
+  store_used_field(kRingFlagsOffset, has_logged_results_ ? kLoggedResultsFlag : 0);
   return {};
+}
+
+bool Virtqueue::is_known_ring() const {
+  return inflight_entries_ != nullptr &&
+         std::atomic_ref(inflight_entries_->front()).load() != kEntryUnstarted;
 }
 
 // QEMU migrates a guest even if its server has crashed, and without the in-flight entries. The
@@ -82,9 +98,8 @@ Result<void> Virtqueue::recover_state(uint16_t base_index) {
 // - The last element has a length once any server has started the ring, which a driver zeroes.
 // - VRING_USED_F_NO_NOTIFY is set from a stop of the empty ring until its next start.
 bool Virtqueue::has_foreign_requests() const {
-  const bool is_known = inflight_entries_ != nullptr &&
-                        std::atomic_ref(inflight_entries_->front()).load() != kEntryUnstarted;
-  return !is_known && load_value<uint32_t>(used_ring_ + get_last_length_offset(size_)) != 0 &&
+  return !is_known_ring() &&
+         load_value<uint32_t>(used_ring_ + get_last_length_offset(size_)) != 0 &&
          (load_ring_field(used_ring_, kRingFlagsOffset) & VRING_USED_F_NO_NOTIFY) == 0 &&
          load_ring_field(available_ring_, kRingIndexOffset) != used_index_;
 }
@@ -105,7 +120,9 @@ void Virtqueue::begin_stop() {
                     : available_index_;
 }
 
+// QEMU reads the log after a stop, but only if it has sent one on this connection.
 void Virtqueue::finish_stop() {
+  if (has_logged_results_ && memory_.is_awaiting_log()) return;
   if (load_ring_field(available_ring_, kRingIndexOffset) != used_index_) return;
   store_used_field(kRingFlagsOffset, VRING_USED_F_NO_NOTIFY);
 }
@@ -213,7 +230,14 @@ void Virtqueue::add_used_chain(uint16_t head, uint32_t written_size) {
   used_heads_.push_back(head);
 }
 
+void Virtqueue::update_logged_results_flag() {
+  const bool is_set = memory_.is_logging() && (has_logged_results_ || !used_heads_.empty());
+  if (std::exchange(has_logged_results_, is_set) == is_set) return;
+  store_used_field(kRingFlagsOffset, is_set ? kLoggedResultsFlag : 0);
+}
+
 bool Virtqueue::publish_used_chains() {
+  update_logged_results_flag();
   // After an error, a request's data or status may be missing.
   if (used_heads_.empty() || memory_.has_error()) return false;
   const auto count = static_cast<uint16_t>(used_heads_.size());

@@ -34,7 +34,8 @@ class Virtqueue {
   // failure, only the destructor may run.
   Result<void> map_rings(const RingAddresses& addresses);
   // Finds the requests that an earlier connection has left unfinished. Without in-flight entries,
-  // it continues at `base_index` of the available ring. Fails if they are another server's.
+  // it continues at `base_index` of the available ring. Fails if they are another server's, or if
+  // a migration has lost the results of finished ones.
   Result<void> recover_state(uint16_t base_index);
   // The recovered and the available requests count as inherited until they are published.
   void mark_requests_as_inherited();
@@ -67,7 +68,10 @@ class Virtqueue {
   [[nodiscard]] uint16_t get_available_index() const { return available_index_; }
 
  private:
+  // Whether a server has started it with the same in-flight entries, and so in this front end.
+  [[nodiscard]] bool is_known_ring() const;
   [[nodiscard]] bool has_foreign_requests() const;
+  void update_logged_results_flag();
   std::optional<uint16_t> find_next_head();
   void prefetch_chains() const;
   void read_descriptors(DescriptorChain& chain);
@@ -93,6 +97,7 @@ class Virtqueue {
   std::vector<uint16_t> recovered_heads_;  // Not taken yet.
   std::vector<uint16_t> used_heads_;       // Not published yet.
   std::bitset<kMaxQueueSize> inherited_heads_;
+  bool has_logged_results_ = false;  // As kLoggedResultsFlag in the used ring.
 };
 
 }  // namespace symblock::vhost

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "frontend/attached_volume.hpp"
+#include "vhost/inflight_table.hpp"
 
 namespace symblock::vhost {
 
@@ -12,6 +13,7 @@ namespace symblock::vhost {
 struct SocketTarget {
   std::string export_name;
   VolumeId volume_id = 0;
+  VolumeLineage lineage{};
 };
 
 class VolumeOpener {

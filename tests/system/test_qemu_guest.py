@@ -87,8 +87,11 @@ def read_memory_files(guest, name):
 
 
 def has_inflight_request(guest):
-    """Reads the entries of QEMU's in-flight tables, which follow a header of 2,096 bytes."""
-    return any(any(table[2096:]) for table in read_memory_files(guest, "symblock-inflight"))
+    """Reads the entries of QEMU's in-flight tables, which follow a header of 2,096 bytes.
+
+    The last 24 bytes identify the volume.
+    """
+    return any(any(table[2096:-24]) for table in read_memory_files(guest, "symblock-inflight"))
 
 
 def hash_guest_memory(guest):

@@ -26,6 +26,13 @@ AVAILABLE_ADDRESS, USED_ADDRESS, HEADER_ADDRESS, STATUS_ADDRESS = range(
 SLOT_COUNT = QUEUE_SIZE // 4
 BUFFER_SIZE = 64 << 10
 FIRST_BUFFER_ADDRESS = MEMORY_SIZE - SLOT_COUNT * BUFFER_SIZE
+LOG_SIZE = MEMORY_SIZE // PAGE_SIZE // 8
+
+
+def create_log():
+    """Returns the file descriptor of an empty dirty log."""
+    os.ftruncate(log := os.memfd_create("log"), LOG_SIZE)
+    return log
 
 
 def wait_for_socket(directory, volume_name):
@@ -80,24 +87,35 @@ class FrontEnd:
         self.get_size()
         self.has_device = True
 
-    def start_queue(self):
+    def start_queue(self, log=None):
+        """`log` is from create_log, during a migration."""
         self.get_features()
         if not self.has_device:
             self.create_device()
         if self.inflight_table is None:
             self.send(GET_INFLIGHT_FD, struct.pack("QQHHI", 0, 0, 1, QUEUE_SIZE, 0))
             self.inflight_table = self.receive_reply()
-        self.send(SET_FEATURES, struct.pack("Q", FEATURES))
+        self.send(SET_FEATURES, struct.pack("Q", FEATURES | (FEATURE_LOG_ALL if log else 0)))
         self.send(SET_INFLIGHT_FD, *self.inflight_table)
         self.send(SET_MEM_TABLE, struct.pack("IIQQQQ", 1, 0, 0, MEMORY_SIZE, 0, 0),
                   [self.memory_file])
         self.send(SET_VRING_NUM, struct.pack("II", 0, QUEUE_SIZE))
         self.send(SET_VRING_BASE, struct.pack("II", 0, len(self.list_used_heads())))
-        self.set_ring_addresses()
+        self.set_ring_addresses(is_logged=bool(log))
         self.send(SET_VRING_KICK, bytes(8), [self.kick_event])
+        if log:
+            self.send_log(log)
         self.send(SET_VRING_ENABLE, struct.pack("II", 0, 1))
         self.get_features()
         return self
+
+    def send_log(self, log):
+        self.query(SET_LOG_BASE, struct.pack("QQ", LOG_SIZE, 0), [log])
+
+    def set_logging(self, is_logging):
+        self.send(SET_FEATURES, struct.pack("Q", FEATURES | (FEATURE_LOG_ALL if is_logging else 0)))
+        self.set_ring_addresses(is_logged=is_logging)
+        self.get_features()
 
     def set_ring_addresses(self, is_logged=False):
         self.send(SET_VRING_ADDR, struct.pack("IIQQQQ", 0, is_logged, 0, USED_ADDRESS,

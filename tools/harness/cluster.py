@@ -45,7 +45,7 @@ class ClusterOptions:
     destage_age: str | None = None
     failure_timeout: str | None = None
     nvme: str | None = None  # "true" or "false".
-    pin_shards: str | None = None  # The same.
+    pin_shards: str | None = "false"  # The same. Concurrent clusters would pin to the same CPUs.
 
     def format_arguments(self) -> list[str]:
         return [f"--{name.replace('_', '-')}={value}"

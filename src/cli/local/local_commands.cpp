@@ -81,8 +81,10 @@ void add_settings_options(CLI::App& command, LocalSettings& settings) {
                       "Age at which a dirty block is destaged (default: 30s)");
   add_duration_option(command, "--failure-timeout", settings.failure_timeout,
                       "Silence after which a node is evicted (default: adaptive)");
-  command.add_flag("--pin-shards", settings.pins_shards,
-                   "Give each shard a CPU, even if that leaves less than half for other threads");
+  // With add_flag, an absent flag would store false.
+  command.add_flag_function(
+      "--pin-shards", [&settings](int64_t count) { settings.pins_shards = count > 0; },
+      "Give each shard a CPU, even if that leaves less than half for other threads");
   command.add_flag("--nvme", settings.serves_nvme, "Serve NVMe/TCP on every controller");
 }
 

@@ -34,7 +34,8 @@ PortRange get_allocatable_range() {
 }  // namespace
 
 uint16_t allocate_ports(uint32_t count) {
-  const std::filesystem::path cursor_path = fmt::format("/tmp/symblock-next-port-{}", geteuid());
+  const std::filesystem::path cursor_path =
+      std::filesystem::temp_directory_path() / fmt::format("symblock-next-port-{}", geteuid());
   const FileDescriptor cursor = acquire_lock_file(cursor_path);
   const auto [first_port, end_port] = get_allocatable_range();
   const uint32_t range_size = end_port - first_port;

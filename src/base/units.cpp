@@ -109,6 +109,11 @@ Result<Duration> parse_duration(std::string_view text) {
     return make_error(
         EINVAL, "ambiguous duration '{}': write ms for milliseconds, or min for minutes", text);
   }
+  for (size_t index = text.find('M'); index != text.npos; index = text.find('M', index + 1)) {
+    if (index + 1 < text.size() && absl::ascii_isalpha(text[index + 1])) continue;
+    return make_error(EINVAL, "ambiguous duration '{}': write min for minutes, or 720h for 30 days",
+                      text);
+  }
   return absl::ToChronoNanoseconds(duration);
 }
 

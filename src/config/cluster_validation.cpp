@@ -10,6 +10,7 @@
 #include "base/units.hpp"
 #include "block/storage_limits.hpp"
 #include "config/cluster_config.hpp"
+#include "config/name_folding.hpp"
 #include "io/endpoint_text.hpp"
 #include "map/map_check.hpp"
 
@@ -147,11 +148,12 @@ class ClusterValidator {
 
   // Two spellings of one rack would let it hold both copies of a block.
   void check_failure_domain(const std::string& domain) {
-    const std::string normalized = absl::AsciiStrToLower(absl::StripAsciiWhitespace(domain));
+    const std::string normalized = fold_name(domain);
     check_value(!normalized.empty(), "failure_domain", "''", "expected a name");
     const std::string& first = domain_spellings_.try_emplace(normalized, domain).first->second;
     check_value(domain == first, "failure_domain", fmt::format("{:?}", domain),
-                fmt::format("it differs from {:?} only in case or spaces", first));
+                fmt::format("it differs from {:?} only in case, spaces, dashes or Unicode encoding",
+                            first));
   }
 
   void check_node(std::string_view role, const NodeConfig& node) {

@@ -60,8 +60,10 @@ TEST(Units, ParsesAndFormatsDurations) {
   EXPECT_EQ(parse_duration("0.5 S").value(), 500ms);
   EXPECT_EQ(parse_duration("1m30s").value(), 90s);
   EXPECT_EQ(parse_duration("2min").value(), 120s);
+  EXPECT_EQ(parse_duration("2 MIN 5 MS").value(), 120005ms);
   EXPECT_EQ(format_duration(90s), "1m30s");
-  for (const char* text : {"", "30", "-1s", "inf", "5 days", "9999999999h"}) {
+  for (const char* text :
+       {"", "30", "-1s", "inf", "5 days", "1M", "1 M ", "1M30s", "9999999999h"}) {
     EXPECT_FALSE(parse_duration(text)) << text;
   }
 }

@@ -179,6 +179,13 @@ Negotiation::Step Negotiation::handle_info(ByteSpan data, const VolumeView& view
                as_byte_span(is_pinned_name(*name) ? export_.name : target->get_name()));
     break;
   }
+  if (target->snapshot != nullptr) {
+    // A backup compares this text to recognize a snapshot whose name has been used again.
+    send_reply(
+        kReplyInfo, Uint16(kInfoDescription),
+        as_byte_span(fmt::format("snapshot {} of volume {}, taken at {} ns", target->snapshot->id,
+                                 target->volume->id, target->snapshot->creation_time)));
+  }
   const BlockSizes sizes{kSectorSize, kBlockSize, kMaxPayloadSize};
   send_reply(kReplyInfo, Uint16(kInfoBlockSize), get_value_bytes(sizes));
   const ExportDescription description = describe_export();

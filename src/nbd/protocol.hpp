@@ -42,6 +42,7 @@ inline constexpr uint32_t kReplyTooBig = 0x80000009;
 
 inline constexpr uint16_t kInfoExport = 0;
 inline constexpr uint16_t kInfoName = 1;
+inline constexpr uint16_t kInfoDescription = 2;
 inline constexpr uint16_t kInfoBlockSize = 3;
 
 inline constexpr uint16_t kExportHasFlags = 1U << 0;

@@ -10,7 +10,7 @@ import signal
 import nbd
 import pytest
 
-from documented_commands import add_binary_to_path, find_code_block
+from documented_commands import add_binary_to_path, find_code_block, run_recipe
 from harness import wait_until
 from host_agent import run_agent
 from volume_data import (BLOCK_SIZE, LONG_DESTAGE_AGE, MIB, assert_contents, create_filled_volume,
@@ -58,8 +58,8 @@ def test_the_documented_backups_restore_through_controller_crashes(start_cluster
         data[large_write_offset + 21 * MIB:large_write_offset + 24 * MIB] = bytes(3 * MIB)
 
     def run_script(script):
-        run_tool("bash", "-e", "-c", script.replace("/run/symblock/nbd.sock", socket_path),
-                 cwd=scratch_directory, env=environment)
+        run_recipe(script.replace("/run/symblock/nbd.sock", socket_path), cwd=scratch_directory,
+                   env=environment)
 
     def run_through_crash(script, file_name, victim_name):
         with concurrent.futures.ThreadPoolExecutor() as executor:
@@ -88,26 +88,26 @@ def test_the_documented_backups_restore_through_controller_crashes(start_cluster
         cluster.run_command("snapshot", "create", "data@tuesday")
         tuesday_data = bytes(data)
         run_script(find_code_block(PAGE_NAME, "nbdcopy"))
-        run_through_crash(tuesday_command, "tuesday.tmp", "controller-1")
+        run_through_crash(tuesday_command, "data@tuesday.qcow2.tmp", "controller-1")
         cluster.run_command("snapshot", "delete", "data@monday")
         cluster.run_command("volume", "resize", "data", "--size", 64 * MIB + 512)
         data += bytes(16 * MIB + 512)
         change_volume(38 * MIB)
         cluster.run_command("snapshot", "create", "data@wednesday")
         open_disk(cluster, "data").write(os.urandom(8 * MIB))
-        run_through_crash(wednesday_command, "wednesday.tmp", "controller-3")
+        run_through_crash(wednesday_command, "data@wednesday.qcow2.tmp", "controller-3")
         run_script(find_code_block(PAGE_NAME, "volume create restored"))
     assert_contents(cluster, "restored", bytes(data))
-    assert (scratch_directory / "wednesday.qcow2").stat().st_size < 28 * MIB
-    run_script("qemu-img convert -f qcow2 -O raw tuesday.qcow2 tuesday.img")
+    assert (scratch_directory / "data@wednesday.qcow2").stat().st_size < 28 * MIB
+    run_script("qemu-img convert -f qcow2 -O raw data@tuesday.qcow2 tuesday.img")
     is_equal = (scratch_directory / "tuesday.img").read_bytes() == tuesday_data
     assert is_equal
 
 
 def test_the_documented_snapshots_schedules_rollbacks_and_clones(cluster):
     def run_commands(text):
-        run_tool("bash", "-e", "-c", find_code_block(PAGE_NAME, text),
-                 env=add_binary_to_path(cluster.get_environment()))
+        run_recipe(find_code_block(PAGE_NAME, text),
+                   env=add_binary_to_path(cluster.get_environment()))
 
     data = {name: create_filled_volume(cluster, name, MIB)
             for name in ("data", "log", "archive", "debian")}

@@ -15,7 +15,7 @@ import time
 import nbd
 import pytest
 
-from documented_commands import add_binary_to_path, find_code_block
+from documented_commands import add_binary_to_path, find_code_block, run_recipe
 from harness import find_binary, wait_until
 from library_host import Host, expect_error
 from node_metrics import list_values
@@ -122,8 +122,8 @@ def link_client_files(directory, main, standby):
 
 def run_documented_commands(text, directory):
     """`directory` has been passed to link_client_files."""
-    return run_tool("bash", "-e", "-o", "pipefail", "-c", find_code_block("replication.md", text),
-                    cwd=directory, env=add_binary_to_path(os.environ))
+    return run_recipe(find_code_block("replication.md", text), cwd=directory,
+                      env=add_binary_to_path(os.environ))
 
 
 @contextlib.contextmanager

@@ -43,6 +43,7 @@ find_package(spdlog REQUIRED)
 # first library on the link line provides those symbols.
 add_link_options(-lfmt)
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
+pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 
 # Defines the static library symblock_NAME from the sources below the current directory.
 function(add_symblock_library name)

@@ -1,9 +1,11 @@
 #include "base/checksum.hpp"
 
 #include <isa-l/crc.h>
+#include <xxhash.h>
 
 #ifdef __x86_64__
 #include <immintrin.h>
+#include <xxh_x86dispatch.h>  // Makes XXH3_64bits use the widest vectors of the CPU.
 #endif
 
 #include "base/types.hpp"
@@ -77,5 +79,7 @@ uint32_t compute_checksum(ByteSpan bytes) {
 #endif
   return ~extend_with_library(UINT32_MAX, bytes);
 }
+
+uint64_t compute_hash(ByteSpan bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 
 }  // namespace symblock

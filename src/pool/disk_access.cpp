@@ -6,6 +6,7 @@
 #include "base/result.hpp"
 #include "base/test_hooks.hpp"
 #include "block/record.hpp"
+#include "map/map_check.hpp"
 
 namespace symblock::pool {
 namespace {
@@ -16,6 +17,18 @@ void for_each_slot_run(std::span<const StoredBlock> blocks, auto&& visit) {
     while (end < blocks.size() && blocks[end].slot == blocks[end - 1].slot + 1) ++end;
     visit(first, end, SlotRange(blocks[first].slot, blocks[end - 1].slot + 1));
   }
+}
+
+struct SlotHash {
+  uint32_t checksum_mask;
+  uint16_t check;  // Not 0.
+};
+
+SlotHash compute_slot_hash(const StoredBlock& block, ByteSpan bytes) {
+  const std::array<uint64_t, 4> input{block.address.volume_id, block.address.block_index,
+                                      block.version, compute_hash(bytes)};
+  const uint64_t hash = compute_hash(get_value_bytes(input));
+  return {static_cast<uint32_t>(hash), std::max<uint16_t>(hash >> 48, 1)};
 }
 
 }  // namespace
@@ -112,12 +125,24 @@ BlockData get_corrupt_block() {
   return {.checksum = 0, .bytes = kZeroBlock.data()};  // The CRC32C of a block of zeros is not 0.
 }
 
+void store_slot(std::byte* slot_bytes, const StoredBlock& block, BlockData data, bool has_hash) {
+  static_assert(kMaxBaseSliceCount <= UINT16_MAX);
+  const SlotHash hash = has_hash ? compute_slot_hash(block, data.get_bytes()) : SlotHash();
+  const SlotHeader header{block.address, block.version, static_cast<uint16_t>(block.base_index),
+                          hash.check, data.checksum ^ hash.checksum_mask};
+  store_bytes(store_value(slot_bytes, header), data.get_bytes());
+}
+
 BlockData get_slot_contents(const std::byte* slot_bytes, const StoredBlock& expected) {
   const auto header = load_value<SlotHeader>(slot_bytes);
   if (header.address != expected.address || header.version != expected.version) {
     return get_corrupt_block();
   }
-  return {header.checksum, slot_bytes + sizeof header};
+  const BlockData data{header.checksum, slot_bytes + sizeof header};
+  if (header.hash_check == 0) return data;
+  const SlotHash hash = compute_slot_hash(expected, data.get_bytes());
+  if (hash.check != header.hash_check) return get_corrupt_block();
+  return {data.checksum ^ hash.checksum_mask, data.bytes};
 }
 
 Task<int> BlockReader::read_blocks(File& file, std::span<const StoredBlock> blocks) {

@@ -82,7 +82,10 @@ struct StoredBlock {
   uint32_t base_index = 0;
 };
 
-// Returns the contents of the slot at `slot_bytes`, or a corrupt block if it holds another one.
+// Encodes a slot at `slot_bytes`. A disk may write its header without its data, and only the hash
+// then detects an older block with the same checksum.
+void store_slot(std::byte* slot_bytes, const StoredBlock& block, BlockData data, bool has_hash);
+// Returns the contents of the slot at `slot_bytes`, which are not intact if it holds another block.
 BlockData get_slot_contents(const std::byte* slot_bytes, const StoredBlock& expected);
 
 // Reads blocks with one operation per run of consecutive slots.
@@ -93,13 +96,20 @@ class BlockReader {
   // Returns a corrupt block if the read failed or the slot has been reused.
   [[nodiscard]] BlockData get_block(size_t index) const;
   [[nodiscard]] bool has_read_failed(size_t index) const { return slots_[index] == nullptr; }
+  // From now on get_block returns a corrupt block.
+  void discard_block(size_t index) {
+    if (!has_read_failed(index)) store_value(slots_[index], SlotHeader());
+  }
+  [[nodiscard]] bool has_hash(size_t index) const {
+    return !has_read_failed(index) && load_value<SlotHeader>(slots_[index]).hash_check != 0;
+  }
 
  private:
   Task<int> read_run(File& file, size_t first_index, size_t end_index, std::byte* buffer);
 
   std::span<const StoredBlock> blocks_;
   AlignedBuffer buffer_;
-  std::vector<const std::byte*> slots_;  // Null where the read failed.
+  std::vector<std::byte*> slots_;  // Null where the read failed.
 };
 
 }  // namespace symblock::pool

@@ -12,7 +12,9 @@
 namespace symblock::pool {
 
 inline constexpr uint64_t kPoolMagic = 0x4c4f4f504b4c4253;  // "SBLKPOOL"
-inline constexpr uint32_t kPoolFormatVersion = 4;
+inline constexpr uint32_t kPoolFormatVersion = 5;
+// A file has this version, and no slot with a hash, until the cluster has version 5.
+inline constexpr uint32_t kUnhashedPoolFormatVersion = 4;
 inline constexpr uint32_t kOldestPoolFormatVersion = 1;
 inline constexpr uint32_t kSuperblockCount = 2;
 inline constexpr uint64_t kLogOffset = kSuperblockCount * kBlockSize;
@@ -44,7 +46,7 @@ struct ScrubState {
 // The first three fields have these offsets in every format version.
 struct Superblock {
   uint32_t checksum = 0;  // Of the rest of the 4 KiB block.
-  uint32_t format_version = kPoolFormatVersion;
+  uint32_t format_version = kUnhashedPoolFormatVersion;
   uint64_t magic = kPoolMagic;
   uint64_t generation = 0;  // Modulo kSuperblockCount, the index of the block that stores it.
   uint64_t cluster_id = 0;
@@ -66,7 +68,10 @@ struct Superblock {
 struct SlotHeader {
   BlockAddress address;
   WriteVersion version = 0;
-  uint32_t base_index = 0;
+  uint16_t base_index = 0;
+  // 0 unless the slot has a hash, which covers the address, the version and the block. Then it has
+  // 16 bits of that, and `checksum` is XORed with 32 others.
+  uint16_t hash_check = 0;
   uint32_t checksum = 0;  // Of the block.
 };
 

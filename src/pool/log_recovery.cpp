@@ -295,10 +295,9 @@ Task<Result<OpenedLog>> open_log(File& file, Superblock initial, SegmentTable& s
   co_await prefetcher.wait_for_reads();
   if (!result) co_return tl::unexpected(result.error());
 
-  static_assert(kPoolFormatVersion == 4,
-                "a start must not convert to a later format before the map's cluster_version "
-                "allows it: see docs/stored-formats.md");
-  log.superblock.format_version = kPoolFormatVersion;
+  // The conversion to a later format waits for the map's cluster_version.
+  log.superblock.format_version =
+      std::max(log.superblock.format_version, kUnhashedPoolFormatVersion);
   log.superblock.durable_sequence = log.end.sequence;
   for (LogPosition& hint : log.superblock.replay_hints) {
     if (hint.sequence > log.end.sequence) hint = {};

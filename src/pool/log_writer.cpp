@@ -21,11 +21,6 @@ Duration estimate_application_cost(const LogOperation& operation) {
   return visits_extent ? kExtentCost : kLookupCost;
 }
 
-void store_slot(std::byte* slot_bytes, const StoredBlock& block, BlockData data) {
-  const SlotHeader header{block.address, block.version, block.base_index, data.checksum};
-  store_bytes(store_value(slot_bytes, header), data.get_bytes());
-}
-
 }  // namespace
 
 Task<int> write_superblock(File& file, Superblock superblock) {
@@ -143,7 +138,7 @@ void LogWriter::append_put(Head& head, const StoredBlock& block, BlockData data)
     append_operation(
         {OperationType::kPut, block.base_index, block.address, block.version, head.next_slot, 1});
   }
-  store_slot(allocate_slot(head), block, data);
+  store_slot(allocate_slot(head), block, data, are_slots_hashed_);
 }
 
 void LogWriter::append_block(uint32_t base_index, const BlockAddress& address, WriteVersion version,
@@ -162,7 +157,7 @@ uint32_t LogWriter::append_overwritten_block(const StoredBlock& block, BlockData
   append_operation(
       {.type = OperationType::kListUsedSegments, .slot = slot / segments_.get_slots_per_segment()},
       kBitmap);
-  store_slot(allocate_slot(main_head_), block, data);
+  store_slot(allocate_slot(main_head_), block, data, are_slots_hashed_);
   return slot;
 }
 
@@ -180,7 +175,8 @@ uint32_t LogWriter::append_page(BlockData data) {
   reserve_metadata(0);
   Head& head = choose_page_head();
   const uint32_t slot = head.next_slot;
-  store_slot(allocate_slot(head), {.version = kPageVersionFlag | data.checksum}, data);
+  store_slot(allocate_slot(head), {.version = kPageVersionFlag | data.checksum}, data,
+             /*has_hash=*/false);
   return slot;
 }
 
@@ -221,6 +217,13 @@ Task<int> LogWriter::commit() {
   Future<int> error;
   commit(error.get_callback());
   co_return co_await error;
+}
+
+Task<> LogWriter::wait_for_sealed_group() {
+  if (sealed_group_.slot_count == 0) co_return;
+  Future<int> error;
+  sealed_group_.callbacks.emplace_back(error.get_callback());
+  co_await error;
 }
 
 Task<> LogWriter::save_checkpoint(LogPosition position) {
@@ -310,6 +313,10 @@ Task<> LogWriter::write_group(bool is_urgent) {
   if (has_group && superblock_.start_version < next_start_version_ &&
       is_rule_enabled("pool.store_start_version")) {
     superblock_.start_version = next_start_version_;
+    target_generation_ = superblock_.generation + kSuperblockCount;
+  }
+  if (has_group && are_slots_hashed_ && superblock_.format_version < kPoolFormatVersion) {
+    superblock_.format_version = kPoolFormatVersion;
     target_generation_ = superblock_.generation + kSuperblockCount;
   }
   const bool has_superblock = superblock_.generation < target_generation_;

@@ -30,6 +30,8 @@ class LogWriter {
   void open(const Superblock& superblock, const LogPosition& end);
   // The next group also raises the superblock's start_version to `version`.
   void set_start_version(MapVersion version) { next_start_version_ = version; }
+  // Blocks get hashes from now on, and the next group converts the file to kPoolFormatVersion.
+  void enable_slot_hashes() { are_slots_hashed_ = true; }
 
   // A kPut or a kDelete in a volume with snapshots becomes a kPutVersion or a kDeleteVersion.
   void append_operation(LogOperation operation, ByteSpan payload = {});
@@ -60,6 +62,8 @@ class LogWriter {
   // Runs `callback`, possibly at once, when everything appended so far is applied or has failed.
   void commit(CommitCallback callback);
   Task<int> commit();
+  // Returns once the group that is being written, if any, is applied or has failed.
+  Task<> wait_for_sealed_group();
   // Makes `position` the start of the replay, and frees the log before it.
   Task<> save_checkpoint(LogPosition position);
 
@@ -186,6 +190,7 @@ class LogWriter {
   Timestamp next_superblock_time_{0};
   uint64_t next_start_version_ = 0;
   uint64_t durable_start_version_ = 0;
+  bool are_slots_hashed_ = false;
 
   uint64_t failure_count_ = 0;
   uint64_t no_space_count_ = 0;

@@ -93,6 +93,9 @@ Task<Result<uint64_t>> PoolStore::open(uint64_t cluster_id, uint32_t shard_index
 }
 
 void PoolStore::set_map(MapPointer map) {
+  if (map->settings.cluster_version >= kClusterVersion5 && is_rule_enabled("pool.hash_slots")) {
+    log_.enable_slot_hashes();
+  }
   index_.set_map(std::move(map));
   if (!std::exchange(is_started_, true)) scheduler_.add_task(count_live_slots());
 }

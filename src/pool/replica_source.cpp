@@ -5,6 +5,7 @@
 #include "base/test_hooks.hpp"
 #include "pool/extent_group.hpp"
 #include "pool/replica_messages.hpp"
+#include "pool/unpinned_read.hpp"
 #include "pool/verified_read.hpp"
 
 namespace symblock::pool {
@@ -193,8 +194,8 @@ Task<> fetch_blocks(ShardContext& context, RequestOrigin origin, std::vector<Sto
     if (block.slot != kNoSlot) readable_blocks.push_back(block);
   }
   BlockReader reader;
-  const int error =
-      co_await reader.read_blocks(context.store.get_background_file(), readable_blocks);
+  const int error = co_await read_possibly_dead_slots(
+      context.store, context.store.get_background_file(), readable_blocks, reader);
   if (error != 0) ++context.metrics.pool_disk_error_count;
   co_await context.scheduler.acquire_cpu_time(std::ssize(blocks) * kBlockCost);
   is_loaded = co_await context.store.get_loader().load_block_extents(blocks);

@@ -46,6 +46,12 @@ class SegmentTable {
 
   // Returns the first slot of a free segment, which must exist.
   uint32_t allocate_segment();
+  [[nodiscard]] uint32_t get_allocation_count() const { return allocation_count_; }
+  // Whether the segment of `slot` was allocated after get_allocation_count returned that count.
+  [[nodiscard]] bool is_reused_since(uint32_t slot, uint32_t allocation_count) const {
+    const uint32_t number = segments_[slot / slots_per_segment_].allocation_number;
+    return number - allocation_count - 1 < allocation_count_ - allocation_count;
+  }
   // Keeps the segment of `slot` until a checkpoint is at or after the group `sequence`.
   void pin_slot(uint32_t slot, uint64_t sequence);
   // Frees a segment that only abandoned groups have used.

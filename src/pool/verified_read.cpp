@@ -5,6 +5,7 @@
 #include <cerrno>
 
 #include "base/test_hooks.hpp"
+#include "pool/unpinned_read.hpp"
 
 namespace symblock::pool {
 namespace {
@@ -83,7 +84,8 @@ Task<> IntactCopies::read_own_history(ShardContext& context, std::vector<StoredB
       if (entry.version != block.version || !entry.has_data() || entry.slot == block.slot) break;
       block.slot = entry.slot;
       BlockReader reader;
-      co_await reader.read_blocks(context.store.get_background_file(), std::span(&block, 1));
+      co_await read_live_slots(context.store, context.store.get_background_file(),
+                               std::span(&block, 1), reader);
       add_if_intact(block, reader.get_block(0));
     }
   }
@@ -121,7 +123,7 @@ Task<> IntactCopies::search_log(ShardContext& context, std::vector<StoredBlock> 
     block.slot = context.store.get_index().get_cache().get_overwritten_blocks().find_slot(block);
     if (block.slot == kNoSlot) continue;
     BlockReader reader;
-    co_await reader.read_blocks(file, std::span(&block, 1));
+    co_await read_live_slots(context.store, file, std::span(&block, 1), reader);
     add_if_intact(block, reader.get_block(0));
   }
 }
@@ -137,7 +139,7 @@ BlockData IntactCopies::get_block(const StoredBlock& block) const {
 }
 
 Task<PoolStatus> VerifiedRead::read_blocks(File& file, std::span<const StoredBlock> blocks) {
-  const int error = co_await reader_.read_blocks(file, blocks);
+  const int error = co_await read_live_slots(context_.store, file, blocks, reader_);
   if (error != 0) ++context_.metrics.pool_disk_error_count;
   data_.resize(blocks.size());
   corrupt_blocks_.clear();

@@ -99,6 +99,10 @@ void add_load_options(CLI::App& command, BenchOptions& options, CLI::Option* wor
       ->check(make_range_validator(0, 4e9));
   command.add_flag("--read-back", options.reads_back, "Read and verify all data at the end")
       ->needs(workload);
+  command
+      .add_flag("--equal-checksums", options.has_equal_checksums,
+                "End each sector with its own CRC32C, so all blocks have the same")
+      ->needs(workload);
 }
 
 }  // namespace

@@ -37,6 +37,7 @@ struct BenchOptions {
   std::string keep_path;
   std::string progress_format = "text";
   bool reads_back = false;
+  bool has_equal_checksums = false;
   bool removes_volumes = false;
   bool allows_errors = false;
   bool prints_json = false;

@@ -30,6 +30,7 @@ LoadDriver::LoadDriver(const BenchOptions& options, ClusterAdmin& admin, Verifie
     Worker& worker = workers_.emplace_back();
     worker.load = std::make_unique<LoadThread>(index, std::move(transports[index]), verifier,
                                                history_writer, origin, seed);
+    worker.load->set_equal_checksums(options.has_equal_checksums);
     boost::asio::post(worker.thread, [index, thread_count = transports.size()] {
       pthread_setname_np(pthread_self(), "hosts");
       // Without a spare CPU, a thread that migrates shares one with another.

@@ -155,6 +155,7 @@ void LoadThread::generate_write(Request& request) {
   request.write_id = make_write_id(thread_index_, write_count_++);
   history::generate_payload(request.write_id, request.volume.id, request.offset,
                             {request.buffer, request.plan.length});
+  if (has_equal_checksums_) history::equalize_checksums({request.buffer, request.plan.length});
 }
 
 void LoadThread::renew_write(BlockRequest& block_request) {

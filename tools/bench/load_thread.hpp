@@ -44,6 +44,9 @@ class LoadThread final : private LoadHandler {
   LoadThread(uint32_t thread_index, std::unique_ptr<Transport> transport, Verifier& verifier,
              history::HistoryWriter* history_writer, Timestamp origin, uint64_t seed);
 
+  // See history::equalize_checksums.
+  void set_equal_checksums(bool has_equal_checksums) { has_equal_checksums_ = has_equal_checksums; }
+
   // Returns when `source` or the phase has ended and every request has completed or timed out.
   // Every call is from the same thread.
   void run_phase(const Phase& phase, RequestSource& source, WindowCollector& collector);
@@ -91,6 +94,7 @@ class LoadThread final : private LoadHandler {
   history::HistoryWriter* history_writer_;
   Timestamp origin_;
   std::mt19937_64 random_;
+  bool has_equal_checksums_ = false;
   uint64_t write_count_ = 0;
   uint64_t published_retry_count_ = 0;
 

@@ -4,6 +4,8 @@
 #include <array>
 #include <cstring>
 
+#include "base/checksum.hpp"
+
 // A sector is a window of a fixed random table, XORed with a 64-bit key that hashes its header.
 // The key is the first word and selects the window; the next three words also have the header's
 // fields XORed in. That costs one load, one XOR and one store per 16 bytes, and leaves no repeated
@@ -66,6 +68,16 @@ bool is_body_intact(const std::byte* sector, uint64_t key) {
   return (difference[0] | difference[1]) == 0;
 }
 
+constexpr size_t kChecksumOffset = kSectorSize - sizeof(uint32_t);
+
+// For a sector after equalize_checksums.
+bool is_checksummed_body_intact(const std::byte* sector, const SectorHeader& header) {
+  std::array<std::byte, kSectorSize> expected{};
+  generate_payload(header.write_id, header.volume_id, header.offset, expected);
+  equalize_checksums(expected);
+  return std::memcmp(sector, expected.data(), kSectorSize) == 0;
+}
+
 }  // namespace
 
 void generate_payload(WriteId write_id, VolumeId volume_id, uint64_t offset, MutableByteSpan data) {
@@ -82,10 +94,16 @@ void generate_payload(WriteId write_id, VolumeId volume_id, uint64_t offset, Mut
   }
 }
 
+void equalize_checksums(MutableByteSpan data) {
+  for (; !data.empty(); data = data.subspan(kSectorSize)) {
+    store_value(&data[kChecksumOffset], compute_checksum(data.first(kChecksumOffset)));
+  }
+}
+
 WriteId identify_sector(const std::byte* sector, VolumeId volume_id, uint64_t offset) {
   const SectorHeader header = toggle_mask(load_value<SectorHeader>(sector));
   if (header.key == compute_key(header.write_id, header.volume_id, header.offset) &&
-      is_body_intact(sector, header.key)) {
+      (is_body_intact(sector, header.key) || is_checksummed_body_intact(sector, header))) {
     const bool has_expected_address = header.volume_id == volume_id && header.offset == offset;
     return has_expected_address ? header.write_id : kMisplacedSector;
   }

@@ -21,6 +21,9 @@ inline constexpr WriteId kCorruptSector = UINT64_MAX;
 // `offset` and the size of `data` are multiples of kSectorSize.
 void generate_payload(WriteId write_id, VolumeId volume_id, uint64_t offset, MutableByteSpan data);
 
+// Ends each sector of a generated payload with its own CRC32C, so all blocks have the same CRC32C.
+void equalize_checksums(MutableByteSpan data);
+
 // Checks all kSectorSize bytes at `sector`, which were read from byte `offset` of the volume.
 // Returns the write that stored them, or one of the constants above.
 WriteId identify_sector(const std::byte* sector, VolumeId volume_id, uint64_t offset);

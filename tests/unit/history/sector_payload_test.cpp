@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <set>
 
+#include "base/checksum.hpp"
+
 namespace symblock::history {
 namespace {
 
@@ -22,8 +24,22 @@ TEST(SectorPayloadTest, IdentifiesWriteAndAddress) {
   EXPECT_EQ(identify_sector(ByteVector(kSectorSize).data(), 7, 0), kZeroSector);
 }
 
+ByteVector make_equalized_payload(WriteId write_id, uint64_t offset, size_t size = kSectorSize) {
+  ByteVector data = make_payload(write_id, offset, size);
+  equalize_checksums(data);
+  return data;
+}
+
+TEST(SectorPayloadTest, EqualizedBlocksHaveOneChecksumAndAreIdentified) {
+  const ByteVector data = make_equalized_payload(42, 8192, kBlockSize);
+  EXPECT_EQ(compute_checksum(data), compute_checksum(make_equalized_payload(43, 0, kBlockSize)));
+  EXPECT_EQ(identify_sector(&data[1024], 7, 8192 + 1024), 42);
+  EXPECT_EQ(identify_sector(&data[1024], 7, 8192), kMisplacedSector);
+}
+
 TEST(SectorPayloadTest, DetectsEveryFlippedBit) {
-  for (ByteVector data : {make_payload(42, 0), ByteVector(kSectorSize)}) {
+  for (ByteVector data :
+       {make_payload(42, 0), make_equalized_payload(42, 0), ByteVector(kSectorSize)}) {
     for (size_t bit = 0; bit < data.size() * 8; ++bit) {
       data[bit / 8] ^= std::byte{1} << (bit % 8);
       ASSERT_EQ(identify_sector(data.data(), 7, 0), kCorruptSector) << "bit " << bit;

@@ -340,9 +340,9 @@ TEST_F(PoolStorage, RefusesAnotherFormatVersionClusterOrShard) {
             "the pool file belongs to cluster 0000000000000008, expected 0000000000000007");
   cluster->kill_node(1);
   edit_superblocks(*cluster, 1,
-                   [](pool::Superblock& superblock) { superblock.format_version = 5; });
+                   [](pool::Superblock& superblock) { superblock.format_version = 6; });
   EXPECT_EQ(get_open_error(*cluster, 1),
-            "the pool file has format version 5; this release reads only versions 1 to 4");
+            "the pool file has format version 6; this release reads only versions 1 to 5");
 }
 
 TEST_F(PoolStorage, OpensAFileWithAnotherSegmentSize) {

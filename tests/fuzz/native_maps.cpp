@@ -111,7 +111,8 @@ Node make_node(PeerId id) {
           .control_endpoint = {name, 100},
           .shard_count = 1,
           .incarnation = 1,
-          .storage_id = static_cast<uint64_t>(id)};
+          .storage_id = static_cast<uint64_t>(id),
+          .max_cluster_version = kMaxClusterVersion};
 }
 
 Identity make_identity(PeerId id, uint32_t shard_index) {

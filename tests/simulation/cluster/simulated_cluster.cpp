@@ -39,7 +39,8 @@ void SimulatedCluster::add_node(NodeRole role, uint32_t index) {
   const ClusterOptions& options = environment_.options;
   const bool is_controller = role == NodeRole::kController;
   Node node{.name = fmt::format("{}-{}", is_controller ? "controller" : "pool", index + 1),
-            .role = role};
+            .role = role,
+            .max_cluster_version = kMaxClusterVersion};
   const std::string host =
       options.has_shared_machines ? fmt::format("machine-{}", index + 1) : node.name;
   node.failure_domain = options.domain_count == 0

@@ -38,7 +38,8 @@ inline Node make_test_node(const std::string& name, NodeRole role, uint32_t shar
           .control_endpoint = {name, 1000},
           .shard_count = shard_count,
           .incarnation = 1,
-          .storage_id = 1};
+          .storage_id = 1,
+          .max_cluster_version = kMaxClusterVersion};
 }
 
 // Returns what the homes on `node` would report once their copies and destages had finished.

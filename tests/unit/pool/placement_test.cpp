@@ -30,7 +30,8 @@ class PoolPlacement : public testing::Test {
                                  .shard_count = 2,
                                  .incarnation = 1,
                                  .storage_id = id,
-                                 .shard_capacity = shard_capacity});
+                                 .shard_capacity = shard_capacity,
+                                 .max_cluster_version = kMaxClusterVersion});
     }));
   }
 

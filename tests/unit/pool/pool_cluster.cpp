@@ -75,7 +75,8 @@ void PoolCluster::start_node(NodeId id) {
                    .failure_domain = node.name,
                    .control_endpoint = {node.name, 7000},
                    .shard_count = 1,
-                   .incarnation = world_.get_random().draw_bits()};
+                   .incarnation = world_.get_random().draw_bits(),
+                   .max_cluster_version = kMaxClusterVersion};
   incarnations_[id] = entry.incarnation;
   simulation::SimulatedReactor& reactor = node.process->add_reactor();
   node.shard = std::make_unique<PoolShard>(

@@ -53,7 +53,8 @@ TestHome::TestHome(PoolCluster& cluster, const std::string& name)
                                .control_endpoint = {name, 7000},
                                .shard_count = 1,
                                .incarnation = 1,
-                               .storage_id = 1});
+                               .storage_id = 1,
+                               .max_cluster_version = kMaxClusterVersion});
   }));
   take_over();
 }

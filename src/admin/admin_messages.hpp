@@ -182,6 +182,15 @@ struct ScheduleOptions {
   bool ends_replication = false;
 };
 
+enum class ObjectKind : uint8_t { kVolume, kSnapshot, kHost, kSchedule, kAdministrator };
+
+// The request fails if the name belongs to an object with another ID (admin/expected_objects.hpp).
+struct ExpectedObject {
+  ObjectKind kind{};
+  std::string name;
+  uint64_t id = 0;
+};
+
 struct AdminRequest {
   AdminOperation operation{};
   std::string name;
@@ -215,6 +224,7 @@ struct AdminRequest {
   LimitChange limits{};
   uint32_t max_cluster_version = kFirstClusterVersion;  // As in Session.
   ReplicationRequest replication{};
+  std::vector<ExpectedObject> expected_objects{};
 };
 
 // The body of kAdminRequest. Retries repeat it unchanged, and the map's receipts ensure that it

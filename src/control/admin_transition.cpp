@@ -395,6 +395,16 @@ Result<void> execute_operation(MapEditor& editor, const AdminEnvelope& envelope,
   }
 }
 
+// A cluster that is restored from an older copy reuses volume IDs, but no `token`.
+void assign_volume_origins(MapEditor& editor, VolumeId first_id, uint64_t token) {
+  for (VolumeId id = first_id; id < editor.get_map().settings.next_volume_id; ++id) {
+    Volume volume = *editor.get_map().find_volume(id);
+    if (volume.origin.volume_id != 0) continue;
+    volume.origin = {token, id};
+    editor.put_volume(volume);
+  }
+}
+
 // Keeps the receipts of this version, whose requests have not been answered yet.
 void drop_oldest_receipt(MapEditor& editor) {
   const auto receipts = std::views::values(*editor.get_map().receipts);
@@ -417,6 +427,7 @@ bool execute_admin_request(MapEditor& editor, const AdminEnvelope& envelope,
   if (map.find_receipt(envelope.token) != nullptr || is_receipt_expired(map, envelope))
     return false;
   Receipt receipt{.id = envelope.token, .version = map.version};
+  const VolumeId first_new_volume_id = map.settings.next_volume_id;
   const Result<void> result =
       check_admin_role(map, envelope.request.sender_id, get_required_role(envelope.request))
           .and_then([&] { return precondition; })
@@ -426,6 +437,7 @@ bool execute_admin_request(MapEditor& editor, const AdminEnvelope& envelope,
   if (!result) {
     receipt.error = {result.error().code, result.error().message.substr(0, kMaxReceiptMessageSize)};
   }
+  assign_volume_origins(editor, first_new_volume_id, envelope.token);
   purge_excess_volumes(editor, wall_time);
   assign_namespace_ids(editor);
   editor.put_receipt(receipt);

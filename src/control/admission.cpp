@@ -212,11 +212,18 @@ Result<void> Admission::request_first_admission(const ClusterMap& map) {
   return {};
 }
 
-// Without a saved map, only the cache shows that etcd has lost versions. An admission would fork
+// Without a saved map, only the storage shows that etcd has lost versions. An admission would fork
 // the history, and drop the dirty data of slices that `map` does not assign to this controller.
 bool Admission::is_map_foreign_to_cache(const ClusterMap& map) {
   if (context_.storage.is_admission_in_history(map)) return false;
-  if (!std::exchange(has_logged_foreign_map_, true)) {
+  if (std::exchange(has_logged_foreign_map_, true)) return true;
+  if (context_.node.role == NodeRole::kPool) {
+    spdlog::error(
+        "map version {} is older than the pool files of {}, or of another history: stop the node, "
+        "copy 'used-map' to 'map' in its data_dir, and reseed etcd. To rebuild it from the other "
+        "replicas instead, replace its disk",
+        map.version, context_.node.name);
+  } else {
     spdlog::error(
         "map version {} is older than the cache of {}, or of another history: restore or reseed "
         "etcd. To give up the later map versions and its dirty data instead, delete its cache_path "

@@ -37,10 +37,16 @@ struct LossVersions {
 
 // The outcome of a recent admin request, which its retries get instead of being executed again.
 struct Receipt {
+  static constexpr size_t kRequiredFieldCount = 4;
+
   uint64_t id = 0;  // The request's token.
   MapVersion version = 0;
   uint64_t first_id = 0;  // Of the volumes or sessions that it created.
   Error error;
+  // From kClusterVersion5 on, hashes of what a command has set, and of the value
+  // (control/request_order.hpp).
+  std::vector<uint32_t> changed_keys{};
+  uint32_t value_hash = 0;
 };
 
 // The newest map version that one process has proposed (map/map_lineage.hpp).
@@ -53,6 +59,7 @@ struct Proposer {
 inline constexpr uint32_t kMinPoolReplicaCount = 2;
 inline constexpr uint32_t kMaxPoolReplicaCount = 3;
 
+// A new counter of IDs must also be advanced by skip_lost_versions (map/map_lineage.hpp).
 struct ClusterSettings {
   static constexpr size_t kRequiredFieldCount = 13;
 

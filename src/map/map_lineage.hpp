@@ -10,13 +10,17 @@
 namespace symblock {
 
 inline constexpr size_t kMaxProposerCount = 1024;
+inline constexpr MapVersion kSkippedVersionCount = MapVersion{1} << 20;
 
 // Names the process with `incarnation` as the proposer of the edited version.
 void record_proposer(MapEditor& editor, uint64_t incarnation);
 
-// Appends versions that change nothing, and skips volume IDs. Successors of the store's map that
-// are lost may have left writes in the pool, whose versions, sessions and volumes must not recur.
-Result<void> skip_lost_versions(MapStore& store, uint64_t incarnation);
+// Advances the version by kSkippedVersionCount, from `used_version` if that is higher, and advances
+// every counter of IDs. The lost successors of the store's map may have left writes in the pool,
+// and keys and IDs in hosts, none of which must recur. `incarnation` is random.
+Result<void> skip_lost_versions(MapStore& store, MapVersion used_version, uint64_t incarnation);
+// Whether skip_lost_versions has passed over `version` in the history of `map`.
+bool is_version_skipped(const ClusterMap& map, MapVersion version);
 
 // Returns zeros if the map lists none.
 Proposer get_newest_proposer(const ClusterMap& map);

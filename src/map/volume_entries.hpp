@@ -81,7 +81,7 @@ struct CloneParent {
 
 // The volume from which all copies of a replicated volume descend (map/volume_replication.hpp).
 struct VolumeOrigin {
-  uint64_t cluster_id = 0;
+  uint64_t cluster_id = 0;  // Random, or derived from the cluster for a volume without an origin.
   VolumeId volume_id = 0;
 
   friend auto operator<=>(const VolumeOrigin&, const VolumeOrigin&) = default;
@@ -141,7 +141,7 @@ struct Volume {
   uint64_t deletion_time = 0;
   VolumeLimits limits{};
   std::vector<Ancestor> ancestors{};  // Empty unless it is a clone. They never change.
-  VolumeOrigin origin{};              // Zeros unless replication created it. It never changes.
+  VolumeOrigin origin{};              // Zeros if 0.4.0 or earlier created it. It never changes.
   // Replication keeps it closed. rollback_version then began the newest round, and
   // rollback_cut_version is the cut of the snapshot for a failover, or 0.
   bool is_replica = false;

@@ -50,6 +50,7 @@ class NodeRuntime {
   [[nodiscard]] const ThreadGroup& get_shard_threads() const { return shard_threads_; }
   // One per shard of a controller.
   [[nodiscard]] const ThreadGroup& get_copy_threads() const { return copy_threads_; }
+  [[nodiscard]] MapWriter& get_map_writer() { return map_writer_; }
   [[nodiscard]] MapStore& get_map_store() { return store_; }
   [[nodiscard]] ShardMetrics& get_metrics(uint32_t shard_index) { return metrics_[shard_index]; }
   [[nodiscard]] Identity get_identity(uint32_t shard_index) const;

@@ -334,10 +334,11 @@ ReseedReport reseed_map_database(const ClusterConfig& config, const ReseedOption
   // `store` may have adopted a part of etcd's history.
   MapStore seed;
   require_success(seed.apply_update(snapshot));
-  if (!options.accept_data_loss) {
-    require_cache_evidence(config, *map);
-  } else if (!map->proposers->empty()) {  // Only a starting node converts an earlier release's map.
-    require_success(skip_lost_versions(seed, generate_identifier()));
+  if (!options.accept_data_loss) require_cache_evidence(config, *map);
+  const bool may_lose_versions = options.accept_data_loss || !report.unreachable_nodes.empty();
+  // Only a starting node converts an earlier release's map.
+  if (may_lose_versions && !map->proposers->empty()) {
+    require_success(skip_lost_versions(seed, history.head.version, generate_identifier()));
   }
   report.version = seed.get_version();
   report.has_changed = true;

@@ -26,6 +26,7 @@
 #include "node/nbd_service.hpp"
 #include "node/node_runtime.hpp"
 #include "node/nvme_service.hpp"
+#include "node/pool_history.hpp"
 #include "node/pool_layout.hpp"
 #include "node/preallocation.hpp"
 #include "node/process.hpp"
@@ -248,6 +249,8 @@ Result<void> run_pool_shards(const ClusterConfig& config, const PoolConfig& pool
     storage_id ^= *disk_id;
   }
   if (auto checked = check_storage_id(storage_id_path, pool, storage_id); !checked) return checked;
+  const auto is_in_history = track_pool_history(pool, storage_id, runtime.get_map_writer());
+  if (!is_in_history) return tl::unexpected(is_in_history.error());
   const auto listen = [&](UringReactor& /*reactor*/, uint32_t index) {
     return shards[index]->listen(runtime.get_endpoint(index));
   };
@@ -258,7 +261,7 @@ Result<void> run_pool_shards(const ClusterConfig& config, const PoolConfig& pool
     }
   };
   return run_on_threads(runtime.get_shard_threads(), listen).and_then([&] {
-    return runtime.serve_until_terminated({.id = storage_id, .final_record = *final_record},
+    return runtime.serve_until_terminated({.id = storage_id, .is_admission_in_history = *is_in_history, .final_record = *final_record},
                                           start_scrub);
   });
 }

@@ -15,6 +15,7 @@ namespace {
 constexpr StoredFileType kMapFile{.file_name = "map", .magic = "SYMBLMAP", .format_version = 1};
 // The versions after that of kMapFile.
 constexpr StoredFileType kLogFile{.file_name = "map-log", .magic = "SYMBLLOG", .format_version = 1};
+constexpr StoredFileType kUsedMapFile{"used-map", kMapFile.magic, kMapFile.format_version};
 constexpr Duration kRetryInterval = std::chrono::seconds(1);
 // A reserve file holds a snapshot and the deltas that follow it, and lets the map grow.
 constexpr size_t kReserveSnapshotCount = 3;
@@ -65,9 +66,33 @@ Result<void> load_stored_map(const std::filesystem::path& data_directory, uint64
   return {};
 }
 
+Result<MapPointer> load_used_map(const std::filesystem::path& data_directory) {
+  MapStore store;
+  return load_stored_file(data_directory, kUsedMapFile)
+      .and_then([&](const auto& bytes) { return store.apply_update(bytes.value_or(ByteVector())); })
+      .map([&] { return store.get_map(); });
+}
+
+// The snapshot is durable, so after a power failure the link has this map or an earlier one.
+Result<void> link_used_map(const std::filesystem::path& data_directory) {
+  const std::filesystem::path temporary_path = data_directory / ".used-map.tmp";
+  std::error_code error;
+  remove(temporary_path, error);
+  create_hard_link(data_directory / kMapFile.file_name, temporary_path, error);
+  if (!error) rename(temporary_path, data_directory / kUsedMapFile.file_name, error);
+  if (!error) return {};
+  return make_error(error.value(), "cannot link {}: {}",
+                    (data_directory / kUsedMapFile.file_name).string(), error.message());
+}
+
 MapWriter::MapWriter(std::filesystem::path data_directory)
     : data_directory_(std::move(data_directory)),
       thread_([this](const std::stop_token& stop_token) { write_files(stop_token); }) {}
+
+void MapWriter::set_snapshot_callback(std::function<void(const ClusterMap&)> callback) {
+  const std::scoped_lock lock(mutex_);
+  snapshot_callback_ = std::move(callback);
+}
 
 void MapWriter::submit_map(MapPointer map, const MapStore* store) {
   // The snapshot would have this release's format, and the next start would not look for nodes of
@@ -158,6 +183,11 @@ bool MapWriter::write_snapshot(const ClusterMap& map) {
     std::error_code error;  // The versions of a remaining log are skipped when it is loaded.
     wait_indicator_.begin_wait();
     remove(data_directory_ / kLogFile.file_name, error);
+    wait_indicator_.end_wait();
+  }
+  if (snapshot_callback_) {
+    wait_indicator_.begin_wait();
+    snapshot_callback_(map);
     wait_indicator_.end_wait();
   }
   reserve_log_space(snapshot.size());

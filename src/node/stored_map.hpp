@@ -21,6 +21,11 @@ namespace symblock {
 Result<void> load_stored_map(const std::filesystem::path& data_directory, uint64_t cluster_id,
                              MapStore& store);
 
+// Returns the map that link_used_map has last kept, or null.
+Result<MapPointer> load_used_map(const std::filesystem::path& data_directory);
+// Keeps the directory's snapshot as a hard link, which outlasts the deletion of the map's files.
+Result<void> link_used_map(const std::filesystem::path& data_directory);
+
 // Committed deltas that follow the map of a store.
 struct MapExtension {
   ByteVector deltas;
@@ -32,6 +37,9 @@ struct MapExtension {
 class MapWriter {
  public:
   explicit MapWriter(std::filesystem::path data_directory);
+
+  // `callback` runs on the writer's thread after each stored snapshot. Set it before any submission.
+  void set_snapshot_callback(std::function<void(const ClusterMap&)> callback);
 
   // Replaces a map that is still waiting. With the `store` of `map`, which outlives the writer, a
   // large map that has changed little since its last snapshot is stored as deltas. Thread-safe.
@@ -63,6 +71,7 @@ class MapWriter {
   int run_write(const std::function<Result<void>()>& write);
 
   std::filesystem::path data_directory_;
+  std::function<void(const ClusterMap&)> snapshot_callback_;
   std::mutex mutex_;
   std::condition_variable_any map_condition_;
   MapPointer pending_map_;

@@ -311,7 +311,7 @@ def lose_map_versions(cluster):
     old_map = (cluster.directory / "pool-1" / "map").read_bytes()
     yield
     cluster.kill_nodes(*cluster.get_node_names())
-    for path in cluster.directory.glob("*/map*"):
+    for path in [*cluster.directory.glob("*/map*"), *cluster.directory.glob("*/used-map")]:
         path.unlink()
     for name in cluster.get_node_names("pool"):
         (cluster.directory / name / "map").write_bytes(old_map)

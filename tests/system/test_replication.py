@@ -307,17 +307,16 @@ def test_a_source_from_an_older_copy_overwrites_no_unrelated_replica(link, scrat
     source.start()
     assert "already has the snapshot 'first'" in link.get_error("--accept-data-loss")["message"]
 
-    # It gets the ID of "orders".
-    create_filled_volume(source, "payroll", MIB)
-    source.run_command("schedule", "set", "hourly", "--add", "payroll")
+    # It gets the name and the ID of the lost volume.
+    create_filled_volume(source, "orders", MIB)
+    source.run_command("schedule", "set", "hourly", "--add", "orders")
     link.create_snapshot("third")
     error = link.get_error("--snapshot", "third", "--accept-data-loss")
-    assert "rename it to 'payroll'" in error["message"]
-    target.run_command("volume", "clone", "orders@second", "kept")
-    target.run_command("volume", "rename", "orders", "payroll")
+    assert "'orders' is not a copy of the source's present volume" in error["message"]
+    target.run_command("volume", "rename", "orders", "kept")
     link.run_round("--snapshot", "third", "--accept-data-loss")
     link.assert_copies("third")
-    assert_contents(target, "kept", data)
+    assert_contents(target, "kept@second", data)
 
 
 @pytest.mark.xfail(reason="a hold has the same snapshots for all volumes of a schedule",

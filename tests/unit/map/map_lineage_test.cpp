@@ -45,5 +45,39 @@ TEST_F(MapLineageTest, DescendantIsAcceptedAfterItsOldestProposersAreDropped) {
   EXPECT_TRUE(first.apply_update(encode_map_snapshot(*second.get_map())));
 }
 
+TEST_F(MapLineageTest, SkipAdvancesTheVersionAndEveryCounter) {
+  const ClusterSettings before = first.get_map()->settings;
+  ASSERT_TRUE(skip_lost_versions(first, 0, 7));
+  const ClusterMap& map = *first.get_map();
+  EXPECT_EQ(map.version, 2 + kSkippedVersionCount);
+  constexpr uint32_t kMinSkippedCount = 8192;
+  EXPECT_GE(map.settings.next_volume_id, before.next_volume_id + kMinSkippedCount);
+  EXPECT_GE(map.settings.next_snapshot_id, before.next_snapshot_id + kMinSkippedCount);
+  for (const auto counter :
+       {&ClusterSettings::next_node_id, &ClusterSettings::next_host_id,
+        &ClusterSettings::next_namespace_id, &ClusterSettings::next_schedule_id,
+        &ClusterSettings::next_administrator_id}) {
+    EXPECT_GE(map.settings.*counter, before.*counter + kMinSkippedCount);
+  }
+  EXPECT_TRUE(check_descent(*second.get_map(), map));
+  EXPECT_FALSE(is_version_skipped(map, 2));
+  EXPECT_TRUE(is_version_skipped(map, 3));
+  EXPECT_FALSE(is_version_skipped(map, map.version));
+}
+
+TEST_F(MapLineageTest, SecondSkipFromOneMapRepeatsNoVersionOrId) {
+  ASSERT_TRUE(skip_lost_versions(first, 0, 7));
+  ASSERT_TRUE(skip_lost_versions(second, first.get_version(), 1007));
+  EXPECT_TRUE(is_version_skipped(*second.get_map(), first.get_version()));
+  EXPECT_NE(first.get_map()->settings.next_administrator_id,
+            second.get_map()->settings.next_administrator_id);
+  EXPECT_FALSE(check_descent(*first.get_map(), *second.get_map()));
+}
+
+TEST_F(MapLineageTest, SkipBeyondTheLastVersionFails) {
+  EXPECT_EQ(skip_lost_versions(first, kMaxMapVersion - 10, 7).error().code, EOVERFLOW);
+  EXPECT_EQ(first.get_version(), 2U);
+}
+
 }  // namespace
 }  // namespace symblock

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "admin/admin_operations.hpp"
+#include "admin/expected_objects.hpp"
 #include "base/resource_shortage.hpp"
 #include "base/retry_stride.hpp"
 #include "io/endpoint_text.hpp"
@@ -31,9 +32,23 @@ void add_volume_ids(const ClusterMap& map, AdminRequest& request) {
   }
 }
 
+// A fence or a revocation is urgent, and so fetches no map. It applies to the objects of `map`,
+// also in a later envelope.
+void expect_restricted_objects(const ClusterMap& map, AdminRequest& request) {
+  if (request.operation != AdminOperation::kFenceHost &&
+      request.operation != AdminOperation::kRevokeVolumes) {
+    return;
+  }
+  expect_current_object(map, ObjectKind::kHost, request.host_name, request);
+  for (const std::string& name : request.names) {
+    expect_current_object(map, ObjectKind::kVolume, name, request);
+  }
+}
+
 // Whether `request` may be sent again with a new token and base_version after `reply`.
 bool can_replace_envelope(const AdminRequest& request, uint32_t send_count,
                           const AdminReply& reply) {
+  if (reply.error.code == ERESTART) return true;
   const AdminOperation operation = request.operation;
   // Sessions that the old token has opened are unused, and expire. A close by ID is idempotent.
   if (operation == AdminOperation::kOpenSessions ||
@@ -118,6 +133,9 @@ void AdminClient::send_requests() {
   for (PendingRequest& request : requests_) {
     if (request.channel_id == channel_id_ || request.encoded_size > kMaxAdminRequestSize) continue;
     if (request.send_count++ == 0) {
+      if (request.envelope.token == 0) {
+        expect_restricted_objects(*messenger_.get_map(), request.envelope.request);
+      }
       request.envelope.token = reactor_.generate_random() | 1;
       request.envelope.base_version = messenger_.get_map()->version;
     }

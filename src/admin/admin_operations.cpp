@@ -61,7 +61,7 @@ AdminOperationTraits get_operation_traits(AdminOperation operation) {
     case kFlushSnapshots:      return {"", kOperator, kAnyHost, kUnfenced, kUnchecked};
     case kDeleteSnapshots:     return {"snapshot delete", kOperator, kNoHost, kUnfenced, kUnchecked};
     case kHoldSnapshots:       return {"snapshot hold", kOperator, kNoHost, kUnfenced, kUnchecked};
-    case kReleaseSnapshots:    return {"snapshot release", kOperator, kNoHost, kUnfenced, kUnchecked};
+    case kReleaseSnapshots:    return {"snapshot release", kOperator, kNoHost, kUnfenced, kSendersMap};
     case kBeginRollback:       return {"volume rollback", kOperator, kNoHost, kUnfenced, kSendersMap};
     case kFinishRollback:      return {"volume reopen", kOperator, kNoHost, kUnfenced, kUnchecked};
     case kCreateSchedule:      return {"schedule create", kOperator, kNoHost, kUnfenced, kVolumeIds};

@@ -15,9 +15,10 @@ enum class AdminSender : uint8_t { kNoHost, kAnyHost };
 enum class Fencing : uint8_t { kUnfenced, kAwaited };
 
 // What keeps a delayed request from undoing a change that its sender has not seen.
-// control/admin_transition.cpp has the check of each operation.
+// control/admin_transition.cpp has the check of each operation, and control/request_order.hpp one
+// for all commands.
 enum class Freshness : uint8_t {
-  kUnchecked,
+  kUnchecked,      // While it waits, AdminClient replaces an envelope that has become outdated.
   kVolumeIds,      // Each name must still have the ID that the sender has set.
   kNamedVolumeId,  // AdminClient fetches the map, and sets the ID of `name`.
   kFetchedMap,     // AdminClient fetches the map, sets the IDs of `names`, and keeps base_version.

@@ -5,6 +5,7 @@
 
 #include "admin/admin_client.hpp"
 #include "admin/admin_operations.hpp"
+#include "admin/expected_objects.hpp"
 #include "base/serialization.hpp"
 #include "base/wall_clock.hpp"
 #include "map/map_check.hpp"
@@ -28,6 +29,8 @@ AdminRequest make_snapshot_request(AdminOperation operation,
   for (const VolumeSnapshot& entry : snapshots) {
     request.names.push_back(entry.get_name());
     request.ids.push_back(entry.snapshot->id);
+    // The volumes of a group share that ID.
+    request.expected_objects.push_back({ObjectKind::kVolume, entry.volume->name, entry.volume->id});
   }
   return request;
 }
@@ -37,7 +40,11 @@ Result<MapPointer> SnapshotClient::fetch_map() {
       .map([this](const AdminReply& /*reply*/) { return store_.get_map(); });
 }
 
-Result<void> SnapshotClient::send_change(const AdminRequest& request, Duration timeout) {
+Result<void> SnapshotClient::send_change(AdminRequest request, Duration timeout) {
+  // A host only creates and flushes snapshots, so its largest groups do without that check.
+  if (!host_name_.empty() && encode_value(request).size() > kMaxHostSnapshotRequestSize) {
+    request.expected_objects.clear();
+  }
   if (const size_t size = encode_value(request).size();
       !host_name_.empty() && size > kMaxHostSnapshotRequestSize) {
     return make_error(EMSGSIZE,
@@ -55,11 +62,15 @@ Result<void> SnapshotClient::create_snapshots(const std::vector<std::string>& na
       return tl::unexpected(parsed.error());
   }
   // The creation has a long timeout, so check first that the cluster answers.
-  Result<void> result = fetch_map().and_then([&](const MapPointer& /*map*/) {
-    return send_change({.operation = AdminOperation::kCreateSnapshots,
-                        .names = names,
-                        .creation_time = read_wall_clock()},
-                       kSnapshotRequestTimeout);
+  Result<void> result = fetch_map().and_then([&](const MapPointer& map) {
+    AdminRequest request{.operation = AdminOperation::kCreateSnapshots,
+                         .names = names,
+                         .creation_time = read_wall_clock()};
+    for (const std::string& name : names) {
+      const std::string volume_name(parse_snapshot_name(name)->volume_name);
+      expect_current_object(*map, ObjectKind::kVolume, volume_name, request);
+    }
+    return send_change(std::move(request), kSnapshotRequestTimeout);
   });
   if (!result || !awaits_durability) return result;
   const MapPointer map = store_.get_map();
@@ -127,10 +138,10 @@ Result<AdminRequest> SnapshotClient::prepare_clones(const std::string& name,
   const Result<VolumeSnapshot> parent = get_readable_snapshot(VolumeView(**map, ""), name);
   if (!parent) return tl::unexpected(parent.error());
   return make_durable({&*parent, 1}).map([&] {
-    return AdminRequest{.operation = AdminOperation::kCloneVolumes,
-                        .name = name,
-                        .names = std::move(clone_names),
-                        .ids = {parent->snapshot->id}};
+    AdminRequest request = make_snapshot_request(AdminOperation::kCloneVolumes, {&*parent, 1});
+    request.name = name;
+    request.names = std::move(clone_names);
+    return request;
   });
 }
 

@@ -36,7 +36,7 @@ class SnapshotClient {
 
  private:
   Result<MapPointer> fetch_map();
-  Result<void> send_change(const AdminRequest& request, Duration timeout);
+  Result<void> send_change(AdminRequest request, Duration timeout);
   Result<void> check_handles_closed(std::span<const VolumeSnapshot> snapshots);
 
   RequestSender send_request_;

@@ -152,7 +152,10 @@ void add_undelete_command(CLI::App& noun, CommandOptions& client) {
 void add_purge_command(CLI::App& noun, CommandOptions& client) {
   const auto [command, purge] = add_operation_command(
       noun, "purge", "Free the space of deleted volumes, all or none", client, purge_volumes);
-  command.add_option("NAME", purge.names, "Every deleted volume with these names")->required();
+  command.add_option("NAME", purge.names, "The deleted volumes")->required();
+  command.add_option("--id", purge.id, "The ID, if several deleted volumes have NAME")
+      ->check(CLI::PositiveNumber);
+  command.add_flag("--all", purge.includes_all, "Purge every deleted volume with these names");
 }
 
 void add_volume_show_command(CLI::App& noun, CommandOptions& client) {

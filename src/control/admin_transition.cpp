@@ -5,6 +5,8 @@
 #include <set>
 
 #include "admin/admin_operations.hpp"
+#include "admin/expected_objects.hpp"
+#include "control/request_order.hpp"
 #include "control/schedule_requests.hpp"
 #include "map/administrators.hpp"
 #include "map/catalog_transitions.hpp"
@@ -428,13 +430,18 @@ bool execute_admin_request(MapEditor& editor, const AdminEnvelope& envelope,
     return false;
   Receipt receipt{.id = envelope.token, .version = map.version};
   const VolumeId first_new_volume_id = map.settings.next_volume_id;
+  RequestEffect effect = get_request_effect(map, envelope.request);
   const Result<void> result =
       check_admin_role(map, envelope.request.sender_id, get_required_role(envelope.request))
           .and_then([&] { return precondition; })
+          .and_then([&] { return check_expected_objects(map, envelope.request.expected_objects); })
           .and_then([&] { return check_request_current(map, envelope); })
+          .and_then([&] { return check_request_order(map, envelope, effect); })
           .and_then(
               [&] { return execute_operation(editor, envelope, wall_time, receipt.first_id); });
-  if (!result) {
+  if (result) {
+    record_request_effect(std::move(effect), receipt);
+  } else {
     receipt.error = {result.error().code, result.error().message.substr(0, kMaxReceiptMessageSize)};
   }
   assign_volume_origins(editor, first_new_volume_id, envelope.token);

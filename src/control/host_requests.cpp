@@ -31,6 +31,9 @@ Result<void> HostRequestFilter::admit_request(const ClusterMap& map, const Ident
   const bool names_snapshots =
       operation == AdminOperation::kCreateSnapshots || operation == AdminOperation::kFlushSnapshots;
   if (!names_snapshots) request.names.clear();
+  std::erase_if(request.expected_objects, [&](const ExpectedObject& object) {
+    return !names_snapshots || object.kind != ObjectKind::kVolume;
+  });
   std::erase_if(request.ids, [&](SessionId id) {
     const Session* session = names_snapshots ? nullptr : map.find_session(id);
     return session != nullptr && session->host_id != host.host_id;
@@ -45,7 +48,8 @@ Result<void> HostRequestFilter::admit_request(const ClusterMap& map, const Ident
              .library_id = request.library_id,
              .returns_at_commit = request.returns_at_commit,
              .creation_time = request.creation_time,
-             .max_cluster_version = request.max_cluster_version};
+             .max_cluster_version = request.max_cluster_version,
+             .expected_objects = std::move(request.expected_objects)};
   if (operation == AdminOperation::kRenewSessions && request.ids.empty()) return {};
   const bool closes_session =
       operation == AdminOperation::kCloseSessions &&

@@ -108,6 +108,36 @@ void check_argument(const ApiParameter& parameter, const InputJson& value) {
 
 }  // namespace
 
+ApiParameter make_expected_id_parameter(ObjectKind kind, const char* name_parameter) {
+  // Indexed by ObjectKind.
+  constexpr std::array kNames{"expected_volume_id", "expected_snapshot_id", "expected_host_id",
+                              "expected_schedule_id", "expected_administrator_id"};
+  return {.name = kNames.at(static_cast<size_t>(kind)),
+          .type = ParameterType::kInteger,
+          .description = "Fail with a conflict if the name belongs to another object",
+          .min_value = 1,
+          .object_kind = kind,
+          .name_parameter = name_parameter};
+}
+
+std::vector<ExpectedObject> list_expected_objects(const ApiRoute& route, const Json& arguments) {
+  std::vector<ExpectedObject> objects;
+  for (const ApiParameter& parameter : route.parameters) {
+    const auto id = arguments.find(std::string(parameter.name));
+    if (parameter.name_parameter == nullptr || id == arguments.end()) continue;
+    // A string has the size 1, and is its own front.
+    const Json names = arguments.value(parameter.name_parameter, Json());
+    if (names.size() != 1) {
+      throw CommandError(EINVAL, "{:?} needs exactly one name in {:?}", parameter.name,
+                         parameter.name_parameter);
+    }
+    auto name = names.front().get<std::string>();
+    if (parameter.object_kind == ObjectKind::kVolume) name = name.substr(0, name.find('@'));
+    objects.push_back({parameter.object_kind, std::move(name), id->get<uint64_t>()});
+  }
+  return objects;
+}
+
 std::vector<std::string> ApiCall::get_names() const {
   if (has_argument("name") == has_argument("names")) {
     throw CommandError(EINVAL, R"(exactly one of "name" and "names" is required)");

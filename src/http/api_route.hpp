@@ -29,7 +29,13 @@ struct ApiParameter {
   uint64_t min_value = 0;
   uint64_t max_value = UINT64_MAX;
   std::vector<std::string_view> choices{};  // Empty if any string is valid.
+  // Only for the ID that an object must have: its kind, and the parameter with its name.
+  ObjectKind object_kind{};
+  const char* name_parameter = nullptr;
 };
+
+// Returns the parameter expected_KIND_id. For a volume, `name_parameter` may name its snapshot.
+ApiParameter make_expected_id_parameter(ObjectKind kind, const char* name_parameter = "name");
 
 ApiParameter make_choice_parameter(std::string_view name, std::string_view description,
                                    const auto& choices, bool is_required = false) {
@@ -118,6 +124,9 @@ std::optional<std::map<std::string, std::string>> match_path(const ApiRoute& rou
 // Throws CommandError for an unknown, missing or invalid argument.
 Json parse_arguments(const ApiRoute& route, std::string_view path, std::string_view query,
                      std::string_view body);
+
+// Returns the objects for which `arguments` has a parameter of make_expected_id_parameter.
+std::vector<ExpectedObject> list_expected_objects(const ApiRoute& route, const Json& arguments);
 
 Json describe_openapi(const ApiRoutes& routes);
 

@@ -57,6 +57,7 @@ HttpResponse call_route(const HttpRequest& request, ClusterConnection& connectio
     methods.push_back(route.method);
     if (route.method != request.method) continue;
     ApiCall call{connection, parse_arguments(route, path, query, request.body)};
+    connection.set_expected_objects(list_expected_objects(route, call.arguments));
     Json result = route.handle_call(call);
     if (!warnings.empty()) {
       for (const std::string& warning : warnings) result["warnings"].push_back(warning);

@@ -81,7 +81,8 @@ void add_cluster_routes(ApiRoutes& routes) {
        {name, make_choice_parameter("role", "What it may do", kAdminRoleNames, true)},
        handle_administrator_creation},
       {"DELETE", "/v1/administrators/{name}", "deleteAdministrator",
-       "Revoke an administrator's key, and wait for its writes", kAdministrator, kObject, {name},
+       "Revoke an administrator's key, and wait for its writes", kAdministrator, kObject,
+       {name, make_expected_id_parameter(ObjectKind::kAdministrator)},
        handle_administrator_deletion}});
   // clang-format on
 }

@@ -76,6 +76,7 @@ void add_host_routes(ApiRoutes& routes) {
   using enum ParameterType;
   using enum ResponseKind;
   const ApiParameter name{"name", kString, "The host", true};
+  const ApiParameter id = make_expected_id_parameter(ObjectKind::kHost);
   const ApiParameter nqn{"nqn", kString, "The host's NVMe name"};
   const ApiParameter addresses{"nvme_addresses", kStrings,
                                "Admit that NQN only from these, and without authentication"};
@@ -92,16 +93,16 @@ void add_host_routes(ApiRoutes& routes) {
       {"GET", "/v1/hosts/{name}", "getHost", "Show a host", kViewer, kObject, {name},
        [](ApiCall& call) { return describe_host(call.connection, call.get_string("name")); }},
       {"DELETE", "/v1/hosts/{name}", "deleteHost", "Delete a host with its key and its grants",
-       kOperator, kObject, {name, {"detach", kBoolean, "Even if it has volumes attached"}},
+       kOperator, kObject, {name, id, {"detach", kBoolean, "Even if it has volumes attached"}},
        handle_change_with_marks<kDeleteHost, apply_host_deletion>},
       {"POST", "/v1/hosts/{name}/fence", "fenceHost", "Stop a host's I/O, and wait for its writes",
-       kOperator, kObject, {name}, handle_host_change<kFenceHost>},
+       kOperator, kObject, {name, id}, handle_host_change<kFenceHost>},
       {"POST", "/v1/hosts/{name}/unfence", "unfenceHost", "Let a host use its grants again",
-       kOperator, kObject, {name, detach},
+       kOperator, kObject, {name, id, detach},
        handle_change_with_marks<kUnfenceHost, give_host_access>},
       {"POST", "/v1/hosts/{name}/rekey", "rekeyHost",
        "Revoke a host's key, and return a new client file", kOperator, kObject,
-       {name, nqn, addresses, detach},
+       {name, id, nqn, addresses, detach},
        [](ApiCall& call) {
          const AdminRequest request = make_host_request(call, kRekeyHost);
          return describe_host_key(issue_host_key(call.connection, request));
@@ -113,13 +114,16 @@ void add_host_routes(ApiRoutes& routes) {
       {"POST", "/v1/hosts/{name}/grants", "grantVolumes",
        "Give a host access to volumes, or replace its grants of them, all or none", kOperator,
        kObject,
-       {name, {"volumes", kStrings, "The volumes", true},
+       {name, id, {"volumes", kStrings, "The volumes", true},
+        make_expected_id_parameter(ObjectKind::kVolume, "volumes"),
         make_choice_parameter("mode", "By default the host is the only writer", kGrantModeNames),
         {"snapshots", kBoolean, "Also allow reading and, with writes, creating snapshots"}, detach},
        handle_change_with_marks<kGrantVolumes, give_host_access>},
       {"DELETE", "/v1/hosts/{name}/grants/{volume}", "revokeVolume",
        "End a host's access to a volume, and wait for its writes", kOperator, kObject,
-       {name, {"volume", kString, "The volume", true}}, handle_host_change<kRevokeVolumes>}});
+       {name, id, {"volume", kString, "The volume", true},
+        make_expected_id_parameter(ObjectKind::kVolume, "volume")},
+       handle_host_change<kRevokeVolumes>}});
   // clang-format on
 }
 

@@ -47,6 +47,7 @@ void add_schedule_routes(ApiRoutes& routes) {
   using enum ParameterType;
   using enum ResponseKind;
   const ApiParameter name{"name", kString, "The schedule", true};
+  const ApiParameter id = make_expected_id_parameter(ObjectKind::kSchedule);
   const auto make_interval = [](bool is_required) -> ApiParameter {
     return {"interval_seconds", kInteger, "The time between snapshots",
             is_required,        1,        kMaxScheduleIntervalSeconds};
@@ -68,14 +69,14 @@ void add_schedule_routes(ApiRoutes& routes) {
         make_keep_count(true), action},
        handle_schedule_creation},
       {"PATCH", "/v1/schedules/{name}", "changeSchedule", "Change a schedule", kOperator, kObject,
-       {name, {"add", kStrings, "Volumes to add"}, {"remove", kStrings, "Volumes to remove"},
+       {name, id, {"add", kStrings, "Volumes to add"}, {"remove", kStrings, "Volumes to remove"},
         make_interval(false), make_keep_count(false), action},
        [](ApiCall& call) {
          change_schedule(call.connection, make_schedule_change(call, "add"));
          return call.describe_change();
        }},
       {"DELETE", "/v1/schedules/{name}", "deleteSchedule",
-       "Delete a schedule, and keep its snapshots", kOperator, kObject, {name},
+       "Delete a schedule, and keep its snapshots", kOperator, kObject, {name, id},
        [](ApiCall& call) {
          delete_named_schedule(call.connection, call.get_string("name"));
          return call.describe_change();

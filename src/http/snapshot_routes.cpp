@@ -54,6 +54,8 @@ void add_snapshot_routes(ApiRoutes& routes) {
   using enum ParameterType;
   using enum ResponseKind;
   const ApiParameter name{"name", kString, "The snapshot, as VOLUME@NAME", true};
+  const ApiParameter id = make_expected_id_parameter(ObjectKind::kSnapshot);
+  const ApiParameter volume_id = make_expected_id_parameter(ObjectKind::kVolume);
   // clang-format off
   routes.insert(routes.end(), {
       {"GET", "/v1/snapshots", "listSnapshots", "List snapshots", kViewer, kPage,
@@ -62,26 +64,28 @@ void add_snapshot_routes(ApiRoutes& routes) {
        kCreation,
        {{"name", kString, "One snapshot, as VOLUME@NAME"},
         {"names", kStrings, "Several instead. The response then has items"},
-        {"durable", kBoolean, "Also wait until they are in the pool"}},
+        {"durable", kBoolean, "Also wait until they are in the pool"}, volume_id},
        handle_snapshot_creation},
       {"GET", "/v1/snapshots/{name}", "getSnapshot", "Show a snapshot", kViewer, kObject, {name},
        handle_snapshot_query},
       {"DELETE", "/v1/snapshots/{name}", "deleteSnapshot", "Delete a snapshot", kOperator, kObject,
-       {name, {"detach", kBoolean, "Even if it is attached"}},
+       {name, id, volume_id, {"detach", kBoolean, "Even if it is attached"}},
        handle_snapshot_change<delete_snapshots>},
       {"POST", "/v1/snapshots/{name}/hold", "holdSnapshot", "Protect a snapshot from deletion",
-       kOperator, kObject, {name}, handle_snapshot_change<hold_snapshots>},
+       kOperator, kObject, {name, id, volume_id}, handle_snapshot_change<hold_snapshots>},
       {"POST", "/v1/snapshots/{name}/release", "releaseSnapshot", "End a snapshot's hold",
-       kOperator, kObject, {name}, handle_snapshot_change<release_snapshots>},
+       kOperator, kObject, {name, id, volume_id}, handle_snapshot_change<release_snapshots>},
       {"POST", "/v1/rollbacks", "rollBackVolumes", "Return volumes to the contents of snapshots",
        kOperator, kObject,
        {{"names", kStrings, "The snapshots, each as VOLUME@NAME", true},
+        make_expected_id_parameter(ObjectKind::kSnapshot, "names"),
+        make_expected_id_parameter(ObjectKind::kVolume, "names"),
         {"accept_data_loss", kBoolean, "Discard every write since the snapshots"},
         {"detach", kBoolean, "Even if the volumes are attached"}},
        handle_rollback_change<roll_back_volumes>},
       {"POST", "/v1/volumes/{name}/reopen", "reopenVolume", "Give up a rollback that cannot finish",
        kOperator, kObject,
-       {{"name", kString, "The volume", true},
+       {{"name", kString, "The volume", true}, volume_id,
         {"accept_data_loss", kBoolean, "Although it may be half restored"}},
        handle_rollback_change<reopen_volumes>}});
   // clang-format on

@@ -128,7 +128,7 @@ Json handle_volume_undeletion(ApiCall& call) {
 }
 
 Json handle_volume_purge(ApiCall& call) {
-  purge_volumes(call.connection, {call.get_names()});
+  purge_volumes(call.connection, {call.get_names(), call.get_integer("id"), call.get_flag("all")});
   return call.describe_change();
 }
 
@@ -139,6 +139,7 @@ void add_volume_routes(ApiRoutes& routes) {
   using enum ParameterType;
   using enum ResponseKind;
   const ApiParameter name{"name", kString, "The volume", true};
+  const ApiParameter id = make_expected_id_parameter(ObjectKind::kVolume);
   const ApiParameter new_name{"name", kString, "One new volume"};
   const ApiParameter new_names{"names", kStrings, "Several instead. The response then has items"};
   const ApiParameter size{"size_bytes", kInteger, "A multiple of 512", true};
@@ -153,13 +154,15 @@ void add_volume_routes(ApiRoutes& routes) {
        kCreation, {new_name, new_names, size, policy}, handle_volume_creation},
       {"POST", "/v1/snapshots/{snapshot}/clone", "cloneSnapshot",
        "Create writable copies of a snapshot, all or none", kOperator, kCreation,
-       {{"snapshot", kString, "The snapshot, as VOLUME@NAME", true}, new_name, new_names},
+       {{"snapshot", kString, "The snapshot, as VOLUME@NAME", true}, new_name, new_names,
+        make_expected_id_parameter(ObjectKind::kVolume, "snapshot"),
+        make_expected_id_parameter(ObjectKind::kSnapshot, "snapshot")},
        handle_clone_creation},
       {"GET", "/v1/volumes/{name}", "getVolume", "Show a volume", kViewer, kObject, {name},
        [](ApiCall& call) { return describe_volume(call.connection, call.get_string("name")); }},
       {"PATCH", "/v1/volumes/{name}", "changeVolume", "Change a volume's policy or limits",
        kOperator, kObject,
-       {name, policy,
+       {name, id, policy,
         {"max_iops", kInteger, "Requests per second, or 0 for no limit"},
         {"max_bandwidth_bytes", kInteger, "Bytes per second, or 0 for no limit"},
         {"burst_seconds", kInteger, "How much of its limits an idle volume saves", false, 0,
@@ -167,7 +170,7 @@ void add_volume_routes(ApiRoutes& routes) {
         {"weight", kInteger, "Its share of a saturated controller", false, 1, kMaxVolumeWeight}},
        handle_volume_change},
       {"DELETE", "/v1/volumes/{name}", "deleteVolume", "Delete a volume", kOperator, kObject,
-       {name,
+       {name, id,
         {"accept_data_loss", kBoolean, "Even if it holds data"},
         {"detach", kBoolean, "Even if it is attached"},
         {"with_snapshots", kBoolean, "Also delete its snapshots"},
@@ -181,15 +184,17 @@ void add_volume_routes(ApiRoutes& routes) {
         {"id", kInteger, "Its ID. By default it is the last deleted one of that name", false, 1}},
        handle_volume_undeletion},
       {"DELETE", "/v1/deleted-volumes/{name}", "purgeVolumes",
-       "Free the space of every deleted volume of this name", kAdministrator, kObject, {name},
+       "Free the space of a deleted volume", kAdministrator, kObject,
+       {name, {"id", kInteger, "Its ID, if several deleted volumes have the name", false, 1},
+        {"all", kBoolean, "Purge every deleted volume of this name"}},
        handle_volume_purge},
       {"POST", "/v1/volumes/{name}/resize", "resizeVolume", "Grow a volume", kOperator, kObject,
-       {name, size, {"allow_large_growth", kBoolean, "Even to 100 times its size or more"}},
+       {name, id, size, {"allow_large_growth", kBoolean, "Even to 100 times its size or more"}},
        handle_volume_resize},
       {"POST", "/v1/volumes/{name}/rename", "renameVolume", "Rename a volume", kOperator, kObject,
-       {name, {"new_name", kString, "Its new name", true}}, handle_volume_rename},
+       {name, id, {"new_name", kString, "Its new name", true}}, handle_volume_rename},
       {"POST", "/v1/volumes/{name}/attach", "attachVolume", "Issue a pinned NBD export name",
-       kOperator, kObject, {name},
+       kOperator, kObject, {name, id},
        [](ApiCall& call) {
          return Json{{"name", call.get_string("name")},
                      {"export_name", issue_pinned_name(call.connection, call.get_string("name"))}};

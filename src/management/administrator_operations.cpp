@@ -78,7 +78,9 @@ IssuedKeys apply_administrator_deletion(ClusterConnection& connection, const std
     throw CommandError(EBUSY, "{:?} cannot delete itself; use another administrator's key", name);
   }
   const MapPointer result =
-      connection.apply_change({.operation = AdminOperation::kDeleteAdministrator, .name = name});
+      connection.apply_change({.operation = AdminOperation::kDeleteAdministrator,
+                               .name = name,
+                               .expected_objects = {{ObjectKind::kAdministrator, name, id}}});
   IssuedKeys keys{.host_names = list_issued_hosts(*result, id)};
   for (const Administrator* other : list_administrators(*result)) {
     if (other->creator_id == id) keys.administrator_names.push_back(other->name);

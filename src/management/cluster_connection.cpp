@@ -5,6 +5,7 @@
 #include <cerrno>
 
 #include "admin/admin_operations.hpp"
+#include "admin/expected_objects.hpp"
 #include "management/command_error.hpp"
 #include "map/administrators.hpp"
 #include "map/volume_access.hpp"
@@ -30,8 +31,21 @@ ClusterConnection::ClusterConnection(const ClientConfig& config, NoticeHandler n
       client_(*reactor_, group_->store, make_client_identity(config),
               {.endpoints = config.controller_endpoints, .first_choice = group_->first_choice}) {}
 
+void ClusterConnection::set_expected_objects(std::vector<ExpectedObject> objects) {
+  expected_objects_ = std::move(objects);
+  if (expected_objects_.empty()) return;
+  // Before any guard, which would otherwise ask for a confirmation about the other object.
+  require_success(check_expected_objects(*apply_change({.operation = AdminOperation::kFetchMap}),
+                                         expected_objects_));
+}
+
 ClusterConnection::PendingReply ClusterConnection::submit_request(AdminRequest request,
                                                                   Duration timeout) {
+  // These two complete a change, and select by ID.
+  if (is_command(request) && request.operation != AdminOperation::kFinishRollback &&
+      request.operation != AdminOperation::kDetachClients) {
+    std::ranges::copy(expected_objects_, std::back_inserter(request.expected_objects));
+  }
   auto reply = std::make_shared<std::optional<Result<AdminReply>>>();
   const bool is_status_request = request.operation == AdminOperation::kGetMetrics;
   client_.submit(std::move(request), timeout, [=, this](Result<AdminReply> result) {

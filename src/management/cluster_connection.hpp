@@ -39,6 +39,10 @@ class ClusterConnection {
   void report_warning(std::string_view text) { notice_handler_(NoticeKind::kWarning, text); }
   [[nodiscard]] const NoticeHandler& get_notice_handler() const { return notice_handler_; }
 
+  // Until the next call, each command that selects objects by name also expects `objects`. Throws
+  // CommandError if one has been replaced already.
+  void set_expected_objects(std::vector<ExpectedObject> objects);
+
   // Requests make progress only inside the methods that wait.
   PendingReply submit_request(AdminRequest request, Duration timeout);
   // Returns whether `reply` arrived within `timeout`.
@@ -77,6 +81,7 @@ class ClusterConnection {
   std::shared_ptr<UringReactor> reactor_;
   std::shared_ptr<ConnectionGroup> group_;
   AdminClient client_;
+  std::vector<ExpectedObject> expected_objects_;
 };
 
 // Each throws CommandError if `map` has no such entry, or if it is not granted to `host_name`.

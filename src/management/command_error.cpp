@@ -28,6 +28,7 @@ std::string_view get_error_code(int error_number) {
     case ETXTBSY:
       return "in_use";
     case ECANCELED:
+    case ERESTART:
     case ESTALE:
       return "conflict";
     case EDQUOT:

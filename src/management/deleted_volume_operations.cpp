@@ -35,6 +35,11 @@ const std::vector<VolumeId>& require_deleted_ids(const ClusterMap& map, const De
                      name.substr(0, kMaxNameSize));
 }
 
+void require_listed_id(const std::vector<VolumeId>& ids, const std::string& name, VolumeId id) {
+  if (std::ranges::count(ids, id) != 0) return;
+  throw CommandError(ENOENT, "no deleted volume '{}' has the ID {}", name, id);
+}
+
 MapPointer fetch_current_map(ClusterConnection& connection) {
   connection.require_administrator();
   return connection.apply_change({.operation = AdminOperation::kFetchMap});
@@ -69,10 +74,7 @@ void undelete_volume(ClusterConnection& connection, const VolumeUndeletion& unde
   const MapPointer map = fetch_current_map(connection);
   const DeletedIds deleted_ids = index_deleted_volumes(*map);
   const std::vector<VolumeId>& ids = require_deleted_ids(*map, deleted_ids, undeletion.name);
-  if (undeletion.id != 0 && std::ranges::count(ids, undeletion.id) == 0) {
-    throw CommandError(ENOENT, "no deleted volume '{}' has the ID {}", undeletion.name,
-                       undeletion.id);
-  }
+  if (undeletion.id != 0) require_listed_id(ids, undeletion.name, undeletion.id);
   const VolumeId id = undeletion.id != 0 ? undeletion.id : ids.back();
   apply_naming_change(
       connection, {.operation = AdminOperation::kUndeleteVolume,
@@ -88,12 +90,25 @@ void undelete_volume(ClusterConnection& connection, const VolumeUndeletion& unde
 }
 
 void purge_volumes(ClusterConnection& connection, const VolumePurge& purge) {
+  if (purge.id != 0 && (purge.names.size() != 1 || purge.includes_all)) {
+    throw CommandError(EINVAL, "an ID selects one volume, so it needs one name and excludes --all");
+  }
   const MapPointer map = fetch_current_map(connection);
   const DeletedIds deleted_ids = index_deleted_volumes(*map);
   AdminRequest request{.operation = AdminOperation::kPurgeVolumes, .names = purge.names};
   for (const std::string& name : std::set(purge.names.begin(), purge.names.end())) {
-    std::ranges::copy(require_deleted_ids(*map, deleted_ids, name),
-                      std::back_inserter(request.ids));
+    const std::vector<VolumeId>& ids = require_deleted_ids(*map, deleted_ids, name);
+    if (purge.id != 0) {
+      require_listed_id(ids, name, purge.id);
+      request.ids.push_back(purge.id);
+    } else if (ids.size() == 1 || purge.includes_all) {
+      std::ranges::copy(ids, std::back_inserter(request.ids));
+    } else {
+      throw GuardError({"--all"},
+                       "{} deleted volumes have the name '{}'; select one with --id or, to purge "
+                       "them all, add --all",
+                       ids.size(), name);
+    }
   }
   connection.apply_change(request);
 }

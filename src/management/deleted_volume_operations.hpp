@@ -21,7 +21,9 @@ struct VolumeUndeletion {
 void undelete_volume(ClusterConnection& connection, const VolumeUndeletion& undeletion);
 
 struct VolumePurge {
-  std::vector<std::string> names;  // Each stands for all deleted volumes of that name.
+  std::vector<std::string> names;
+  VolumeId id = 0;            // If not 0, selects one of the deleted volumes of a single name.
+  bool includes_all = false;  // A name may stand for several deleted volumes.
 };
 
 void purge_volumes(ClusterConnection& connection, const VolumePurge& purge);

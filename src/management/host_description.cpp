@@ -24,6 +24,7 @@ Json describe_host(const ClusterMap& map, const Host& host) {
         .emplace_back(map.find_volume(grant.volume_id)->name);
   }
   return {{"name", host.name},
+          {"id", host.id},
           {"state", host.is_fenced ? "fenced" : "active"},
           {"key_version", host.key_version},
           {"session_count",
@@ -95,6 +96,8 @@ Json::array_t describe_grants(ClusterConnection& connection, const NameSelection
     rows.push_back({{"name", name},
                     {"host", host->name},
                     {"volume", map->find_volume(grant->volume_id)->name},
+                    {"host_id", host->id},
+                    {"volume_id", grant->volume_id},
                     {"is_writable", grant->is_writable},
                     {"allows_snapshots", grant->allows_snapshots}});
   }

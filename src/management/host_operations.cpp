@@ -85,7 +85,9 @@ MarkList apply_host_deletion(ClusterConnection& connection, const AdminRequest& 
       });
     });
   }
-  result = result.and_then([&] { return connection.send_request(request).map([](auto&&) {}); });
+  AdminRequest deletion = request;
+  deletion.expected_objects.push_back({ObjectKind::kHost, request.host_name, host_id});
+  result = result.and_then([&] { return connection.send_request(deletion).map([](auto&&) {}); });
   if (!result && result.error().code == EBUSY) {
     throw GuardError({"--detach"}, "{}; to delete the host anyway, add --detach",
                      result.error().message);

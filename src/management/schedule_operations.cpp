@@ -29,6 +29,7 @@ Json describe_schedule(const ClusterMap& map, const Schedule& schedule, size_t s
   const uint64_t time = read_wall_clock();
   const std::optional<uint64_t> lag = get_replication_lag_seconds(schedule, time);
   return {{"name", schedule.name},
+          {"id", schedule.id},
           {"interval", format_duration(std::chrono::seconds(schedule.interval_seconds))},
           {"interval_seconds", schedule.interval_seconds},
           {"keep_count", schedule.keep_count},

@@ -26,6 +26,7 @@ Json describe_snapshot(const ClusterMap& map, const VolumeSnapshot& entry) {
   const char* state = is_durable ? "durable" : "cached";
   const Schedule* schedule = map.schedules->find_value(snapshot->schedule_id);
   return {{"name", entry.get_name()},
+          {"id", snapshot->id},
           {"volume", volume->name},
           {"volume_id", volume->id},
           {"snapshot", snapshot->name},

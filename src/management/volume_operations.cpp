@@ -145,14 +145,23 @@ void change_volumes(ClusterConnection& connection, const VolumeChange& change) {
     throw CommandError(EINVAL, "nothing to set: give a policy, a limit, a burst or a weight");
   }
   require_success(check_limits(apply_limit_change({}, change.limits)));
+  // Both requests apply to the same volumes.
+  std::vector<VolumeId> ids;
+  if (change.policy && !change.limits.empty()) {
+    connection.require_administrator();
+    const MapPointer map = connection.apply_change({.operation = AdminOperation::kFetchMap});
+    for (const std::string& name : change.names) ids.push_back(require_volume(*map, name).id);
+  }
   if (!change.limits.empty()) {
     connection.apply_change({.operation = AdminOperation::kSetVolumeLimits,
                              .names = change.names,
+                             .ids = ids,
                              .limits = change.limits});
   }
   if (!change.policy) return;
   apply_policy_change(connection, {.operation = AdminOperation::kSetVolumePolicy,
                                    .names = change.names,
+                                   .ids = ids,
                                    .policy = *change.policy});
 }
 

@@ -261,7 +261,9 @@ Result<void> run_pool_shards(const ClusterConfig& config, const PoolConfig& pool
     }
   };
   return run_on_threads(runtime.get_shard_threads(), listen).and_then([&] {
-    return runtime.serve_until_terminated({.id = storage_id, .is_admission_in_history = *is_in_history, .final_record = *final_record},
+    return runtime.serve_until_terminated({.id = storage_id,
+                                           .is_admission_in_history = *is_in_history,
+                                           .final_record = *final_record},
                                           start_scrub);
   });
 }

@@ -38,7 +38,8 @@ class MapWriter {
  public:
   explicit MapWriter(std::filesystem::path data_directory);
 
-  // `callback` runs on the writer's thread after each stored snapshot. Set it before any submission.
+  // `callback` runs on the writer's thread after each stored snapshot. Set it before any
+  // submission.
   void set_snapshot_callback(std::function<void(const ClusterMap&)> callback);
 
   // Replaces a map that is still waiting. With the `store` of `map`, which outlives the writer, a

@@ -261,6 +261,70 @@ def test_dialog_does_not_change_an_object_that_has_taken_the_name(cluster, clien
         browser.click_element("dialog button", "Cancel")
 
 
+def test_row_actions_and_fence_keep_an_object_that_has_taken_the_name(cluster, client, browser):
+    def replace_object(collection, name, **fields):
+        client.call_route("DELETE", f"/v1/{collection}/{name}")
+        client.call_route("POST", f"/v1/{collection}", {"name": name, **fields})
+
+    def replace_host():
+        replace_object("hosts", "web")
+        client.call_route("POST", "/v1/hosts/web/grants", {"volumes": ["disk"]})
+
+    schedule = {"volumes": ["disk"], "interval_seconds": 86400, "keep_count": 1}
+    cluster.create_volume("disk", MIB)
+    cluster.create_host("web", "disk")
+    client.call_route("POST", "/v1/schedules", {"name": "daily", **schedule})
+    client.call_route("POST", "/v1/administrators", {"name": "alice", "role": "viewer"})
+    browser.log_in(client.token)
+    for path, title, selector, label, values, replace in (
+            ("hosts/web", "web", ".page-header", "Fence", {}, replace_host),
+            ("volumes/disk", "disk", "td", "Revoke", {}, replace_host),
+            ("hosts/web", "web", ".page-header", "Grant", {"volumes": "disk"}, replace_host),
+            ("schedules", "Schedules", "td", "Delete", {},
+             lambda: replace_object("schedules", "daily", **schedule)),
+            ("administrators", "Administrators", "td", "Delete", {},
+             lambda: replace_object("administrators", "alice", role="viewer"))):
+        browser.open_page(path, title)
+        browser.click_element(f"{selector} button", label)
+        replace()
+        audit_entry = client.list_items("/v1/audit")[0]
+        browser.submit_dialog(**values)
+        browser.wait_for_text(ALERT, "was replaced after this page was loaded")
+        assert client.list_items("/v1/audit")[0] == audit_entry
+        browser.click_element("dialog button", "Cancel")
+
+    deletion_path = "/v1/volumes/disk?accept_data_loss=true&detach=true&with_snapshots=true"
+    client.call_route("DELETE", deletion_path)
+    browser.open_page("deleted-volumes", "Deleted volumes")
+    browser.wait_for_texts(FIRST_CELLS, ["disk"])
+    new_id = client.call_route("POST", "/v1/volumes", {"name": "disk", "size_bytes": MIB})["id"]
+    client.call_route("DELETE", deletion_path)
+    browser.run_action("Purge", "td", is_confirmed=True)
+    assert [row["id"] for row in client.list_items("/v1/deleted-volumes")] == [new_id]
+
+
+def test_page_keeps_its_volume_and_the_limits_that_others_have_set(cluster, client, browser):
+    cluster.create_volume("disk", MIB)
+    browser.log_in(client.token)
+    browser.open_page("volumes/disk", "disk")
+    browser.click_element(".page-header button", "Set limits")
+    client.call_route("PATCH", "/v1/volumes/disk", {"max_iops": 500, "weight": 7})
+    browser.submit_dialog(bandwidth="2M")
+    browser.wait_for_dialog_close()
+    assert client.call_route("GET", "/v1/volumes/disk").items() >= {
+        "max_iops": 500, "weight": 7, "max_bandwidth_bytes": 2 * MIB}.items()
+    browser.wait_for_text("dd", "500 ops/s")
+
+    client.call_route("POST", "/v1/volumes/disk/rename", {"new_name": "old"})
+    cluster.create_volume("disk", 2 * MIB)
+    browser.wait_for_texts("#health .badge", ["ok"])
+    cluster.kill_nodes("pool-1", "pool-2")  # The change of the health reloads the page.
+    browser.wait_for_text("#console .notice", "was replaced after this page was loaded")
+    assert browser.get_texts("#console button") == ["Show the new one"]
+    browser.click_element("button", "Show the new one")
+    browser.wait_for_text("dd", "2 MiB")
+
+
 def test_failures_that_the_map_cannot_record_are_shown(cluster, client, browser):
     browser.log_in(client.token)
     browser.wait_for_text(".usage", "usable")

@@ -45,8 +45,7 @@ def try_admit_pool_node(cluster, name):
 
 def test_a_reseed_that_ignores_nodes_reuses_no_version_volume_or_key(cluster, tmp_path):
     create_filled_volume(cluster, "disk", MIB, policy="write-through")
-    wait_for_saved_map(cluster, "controller-1")
-    cluster.kill_nodes("controller-1")
+    cluster.terminate_nodes("controller-1")
     for command in ["pause", "resume"] * 20:
         cluster.run_command("balancer", command)
     viewer_path = tmp_path / "viewer.toml"

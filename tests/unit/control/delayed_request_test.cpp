@@ -72,6 +72,23 @@ TEST_F(DelayedRequestTest, UnfenceKeepsANewerFence) {
   EXPECT_TRUE(get_map().find_host("host")->is_fenced);
 }
 
+TEST_F(DelayedRequestTest, WaitingFenceFollowsAConcurrentUnfence) {
+  EXPECT_EQ(run_delayed_request(make_request(kFenceHost), {make_request(kUnfenceHost)}), 0);
+  EXPECT_TRUE(get_map().find_host("host")->is_fenced);
+}
+
+TEST_F(DelayedRequestTest, FenceAndRevocationKeepANewerHostAndVolume) {
+  EXPECT_EQ(run_delayed_request(make_request(kFenceHost),
+                                {make_request(kDeleteHost), make_request(kCreateHost)}),
+            ECANCELED);
+  EXPECT_EQ(run_delayed_request(make_request(kRevokeVolumes),
+                                {make_request(kDeleteVolumes), make_request(kCreateVolumes),
+                                 make_request(kGrantVolumes)}),
+            ECANCELED);
+  EXPECT_FALSE(get_map().find_host("host")->is_fenced);
+  EXPECT_EQ(get_map().find_host("host")->grants.size(), 1U);
+}
+
 TEST_F(DelayedRequestTest, GrantKeepsANewerRevocation) {
   EXPECT_EQ(run_delayed_request(make_request(kGrantVolumes), {make_request(kRevokeVolumes)}),
             ESTALE);

@@ -33,10 +33,24 @@ function createLoader(container, render) {
   };
 }
 
-// `lists` are shown below the object, as long as it exists.
+const createReplacementNotice = (name, click) => createElement(
+  "p.notice.critical", `'${name}' was replaced after this page was loaded. `,
+  createElement("button", {click}, "Show the new one"));
+
+// `lists` are shown below the object, as long as it exists. The page stays with its first object.
 export function createObjectView(signal, path, render, lists = []) {
   const container = createElement("div.stack");
-  const load = createLoader(container, object => [render(object), createLoadTime(), lists]);
+  let shownKey = null;
+  const load = createLoader(container, object => {
+    // The volumes of a group snapshot share its ID.
+    const key = `${object.id}/${object.volume_id}`;
+    shownKey ??= key;
+    if (key === shownKey) return [render(object), createLoadTime(), lists];
+    return createReplacementNotice(object.name, () => {
+      shownKey = key;
+      reloadData();
+    });
+  });
   watchReloads(signal, () => load(path));
   return container;
 }

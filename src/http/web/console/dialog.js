@@ -48,7 +48,13 @@ function readValue(input) {
 const readValues = parent => Object.fromEntries(
   [...parent.querySelectorAll("input, select")].map(input => [input.name, readValue(input)]));
 
+const isReplacement = error => error.code === "conflict" && error.message.includes(" was replaced");
+
 function describeError(error) {
+  if (isReplacement(error)) {
+    return formatSentence(`${error.message.split(": ")[0]} after this page was loaded, so it was ` +
+                          "not changed. Cancel, and check the page again");
+  }
   // A guard's message ends with the command's options, which the checkboxes replace.
   const text = formatSentence(error.message.replace(/; [^;]*add --[a-z -]+$/, ""));
   return UNKNOWN_OUTCOME_CODES.includes(error.code) ?
@@ -69,6 +75,7 @@ export function openActionDialog(action, description) {
 
   function showError(error) {
     errorNotice.textContent = describeError(error);
+    if (isReplacement(error)) reloadData();
     if (!dialog.open) showToast("critical", `${title}: ${errorNotice.textContent}`);
     const shownNames = Object.keys(readValues(guardGroup));
     for (const name of error.parameters ?? []) {

@@ -30,12 +30,13 @@ const CREATE_ADMINISTRATOR = {
 const DELETE_ADMINISTRATOR = {
   label: "Delete", role: "administrator", style: "critical",
   isAvailable: ({name}) => name !== getIdentity().name,
-  describeDialog: ({name}) => ({
+  describeDialog: ({name, id}) => ({
     title: `Delete ${name}`,
     risk: "Its token and its client file stop working at once, and so does all I/O that uses " +
           "them. It may still know the keys that it issued to hosts and administrators, so " +
           "replace those.",
-    submit: () => callApi("DELETE", encodePath`administrators/${name}`),
+    submit: () =>
+      callApi("DELETE", encodePath`administrators/${name}`, {expected_administrator_id: id}),
   }),
 };
 

@@ -19,12 +19,12 @@ const RESTORE_VOLUME = {
 
 const PURGE_VOLUME = {
   label: "Purge", role: "administrator", style: "critical",
-  describeDialog: ({name}) => ({
+  describeDialog: ({name, id, deletion_time: deletionTime}) => ({
     title: `Purge ${name}`,
-    risk: `This destroys the data and the snapshots of every deleted volume named ${name}, ` +
-          "not only those of this row.",
+    risk: `This destroys the data and the snapshots of the volume ${name} that was deleted at ` +
+          `${formatDateTime(deletionTime)}.`,
     fields: [{name: "is_confirmed", type: "checkbox", label: "They can never be restored."}],
-    submit: () => callApi("DELETE", encodePath`deleted-volumes/${name}`),
+    submit: () => callApi("DELETE", encodePath`deleted-volumes/${name}`, {id}),
   }),
 };
 

@@ -5,7 +5,6 @@ import {createActionColumn} from "../actions.js";
 import {createLink} from "../components.js";
 import {createListView} from "../data-views.js";
 import {parseNames} from "../format.js";
-import {checkVolume} from "./volume-actions.js";
 
 export const ERASE_MARKS_FIELD = {
   name: "detach", type: "checkbox", isOptional: true,
@@ -23,15 +22,16 @@ const ACCESS_FIELDS = [
    label: "Also allow reading snapshots and, with write access, taking them"},
   ERASE_MARKS_FIELD];
 
-const grantVolumes = (host, volumes, {mode, snapshots, detach}) =>
-  callApi("POST", encodePath`hosts/${host}/grants`, {volumes, mode, snapshots, detach});
+const grantVolumes = (host, volumes, {mode, snapshots, detach}, expectedIds) => callApi(
+  "POST", encodePath`hosts/${host}/grants`, {volumes, mode, snapshots, detach, ...expectedIds});
 
 export const GRANT_TO_HOST = {
-  label: "Grant", checkObject: checkVolume,
+  label: "Grant",
   describeDialog: volume => ({
     title: `Grant ${volume.name} to a host`,
     fields: [{name: "host", label: "Host"}, ...ACCESS_FIELDS],
-    submit: values => grantVolumes(values.host, [volume.name], values),
+    submit: values =>
+      grantVolumes(values.host, [volume.name], values, {expected_volume_id: volume.id}),
   }),
 };
 
@@ -41,16 +41,18 @@ export const GRANT_VOLUMES = {
     title: `Grant volumes to ${host.name}`,
     fields: [{name: "volumes", label: "Volumes", hint: "Separated by spaces or commas"},
              ...ACCESS_FIELDS],
-    submit: values => grantVolumes(host.name, parseNames(values.volumes), values),
+    submit: values =>
+      grantVolumes(host.name, parseNames(values.volumes), values, {expected_host_id: host.id}),
   }),
 };
 
 const REVOKE_GRANT = {
   label: "Revoke", style: "critical",
-  describeDialog: ({host, volume}) => ({
+  describeDialog: ({host, volume, host_id: hostId, volume_id: volumeId}) => ({
     title: `Revoke ${volume} from ${host}`,
     risk: `If ${host} has the volume attached, its I/O fails at once. Unmount it there first.`,
-    submit: () => callApi("DELETE", encodePath`hosts/${host}/grants/${volume}`),
+    submit: () => callApi("DELETE", encodePath`hosts/${host}/grants/${volume}`,
+                          {expected_host_id: hostId, expected_volume_id: volumeId}),
   }),
 };
 

@@ -1,14 +1,12 @@
 // The actions for a host.
 
 import {callApi, createObject, encodePath} from "../../login/api.js";
-import {createReplacementCheck} from "../actions.js";
 import {openSecretDialog} from "../dialog.js";
 import {openPage} from "../router.js";
 import {ERASE_MARKS_FIELD} from "./grants.js";
 
-const getHostPath = host => encodePath`hosts/${host.name}`;
-// A fence has no check, because it is urgent and can be undone.
-const checkHost = createReplacementCheck(getHostPath, ["key_version"]);
+const changeHost = (host, method, suffix, parameters) => callApi(
+  method, encodePath`hosts/${host.name}` + suffix, {expected_host_id: host.id, ...parameters});
 
 function showClientFile({name, client_file_text: text}) {
   openPage("hosts", name);
@@ -34,39 +32,39 @@ const FENCE_HOST = {
   describeDialog: host => ({
     title: `Fence ${host.name}`,
     risk: "All I/O of this host fails until it is unfenced. It keeps its key and its grants.",
-    submit: () => callApi("POST", `${getHostPath(host)}/fence`),
+    submit: () => changeHost(host, "POST", "/fence"),
   }),
 };
 
 const UNFENCE_HOST = {
-  label: "Unfence", isAvailable: host => host.state === "fenced", checkObject: checkHost,
+  label: "Unfence", isAvailable: host => host.state === "fenced",
   describeDialog: host => ({
     title: `Unfence ${host.name}`,
     risk: "The host can write to its volumes again. If another host has taken over, first stop " +
           "the old clients or revoke the grants.",
     fields: [ERASE_MARKS_FIELD],
-    submit: values => callApi("POST", `${getHostPath(host)}/unfence`, values),
+    submit: values => changeHost(host, "POST", "/unfence", values),
   }),
 };
 
 const REKEY_HOST = {
-  label: "Rekey", style: "critical", checkObject: checkHost,
+  label: "Rekey", style: "critical",
   describeDialog: host => ({
     title: `Replace the key of ${host.name}`,
     risk: "The old key is revoked at once, so the host's I/O fails until it has the new file.",
     fields: [ERASE_MARKS_FIELD],
-    submit: values => callApi("POST", `${getHostPath(host)}/rekey`, values),
+    submit: values => changeHost(host, "POST", "/rekey", values),
     finish: showClientFile,
   }),
 };
 
 const DELETE_HOST = {
-  label: "Delete", style: "critical", checkObject: checkHost,
+  label: "Delete", style: "critical",
   describeDialog: host => ({
     title: `Delete ${host.name}`,
     risk: "Its key and all its grants are revoked. The volumes are kept.",
     confirmations: {detach: "Detach the volumes that it has attached. Its I/O fails."},
-    submit: (values, confirmed) => callApi("DELETE", getHostPath(host), confirmed),
+    submit: (values, confirmed) => changeHost(host, "DELETE", "", confirmed),
     finish: () => openPage("hosts"),
   }),
 };

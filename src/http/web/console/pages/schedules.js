@@ -24,10 +24,10 @@ const CREATE_SCHEDULE = {
 
 const DELETE_SCHEDULE = {
   label: "Delete", style: "critical",
-  describeDialog: ({name}) => ({
+  describeDialog: ({name, id}) => ({
     title: `Delete the schedule ${name}`,
     risk: "Its volumes get no further snapshots from it. The existing ones are kept.",
-    submit: () => callApi("DELETE", encodePath`schedules/${name}`),
+    submit: () => callApi("DELETE", encodePath`schedules/${name}`, {expected_schedule_id: id}),
   }),
 };
 

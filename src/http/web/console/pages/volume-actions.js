@@ -1,7 +1,6 @@
 // The actions for a volume.
 
 import {callApi, createObject, encodePath} from "../../login/api.js";
-import {createReplacementCheck} from "../actions.js";
 import {formatExactSize, formatSize, parseSize} from "../format.js";
 import {openPage} from "../router.js";
 
@@ -14,8 +13,16 @@ const POLICY_FIELD = {
   },
 };
 
-const getVolumePath = volume => encodePath`volumes/${volume.name}`;
-export const checkVolume = createReplacementCheck(getVolumePath, ["id"]);
+const changeVolume = (volume, method, suffix, parameters) => callApi(
+  method, encodePath`volumes/${volume.name}` + suffix,
+  {expected_volume_id: volume.id, ...parameters});
+
+// Someone else may have set the other fields since the page was loaded.
+function setChangedFields(volume, fields) {
+  const changes = Object.entries(fields).filter(([name, value]) => value !== (volume[name] ?? 0));
+  if (changes.length === 0) throw new Error("no field was changed");
+  return changeVolume(volume, "PATCH", "", Object.fromEntries(changes));
+}
 
 export const CREATE_VOLUME = {
   label: "Create volume", style: "primary",
@@ -33,30 +40,30 @@ export const CREATE_VOLUME = {
 };
 
 export const TAKE_SNAPSHOT = {
-  label: "Take snapshot", checkObject: checkVolume,
+  label: "Take snapshot",
   describeDialog: volume => ({
     title: `Take a snapshot of ${volume.name}`,
     fields: [
       {name: "name", label: "Name", value: new Date().toISOString().replace(/[-:]|\.\d+/g, "")}],
-    submit: ({name}) =>
-      createObject("snapshots", {name: `${volume.name}@${name}`, durable: true}),
+    submit: ({name}) => createObject(
+      "snapshots", {name: `${volume.name}@${name}`, durable: true, expected_volume_id: volume.id}),
   }),
 };
 
 const RESIZE_VOLUME = {
-  label: "Resize", checkObject: checkVolume,
+  label: "Resize",
   describeDialog: volume => ({
     title: `Resize ${volume.name}`,
     text: `It has ${formatSize(volume.size_bytes)}, and can never shrink.`,
     fields: [{name: "size", label: "New size", value: formatExactSize(volume.size_bytes)}],
     confirmations: {allow_large_growth: "That size is right, and cannot be reduced later."},
-    submit: ({size}, confirmed) => callApi(
-      "POST", `${getVolumePath(volume)}/resize`, {size_bytes: parseSize(size), ...confirmed}),
+    submit: ({size}, confirmed) => changeVolume(
+      volume, "POST", "/resize", {size_bytes: parseSize(size), ...confirmed}),
   }),
 };
 
 const SET_LIMITS = {
-  label: "Set limits", checkObject: checkVolume,
+  label: "Set limits",
   describeDialog: volume => ({
     title: `Set the limits of ${volume.name}`,
     text: "Requests above a limit wait. An empty field means no limit.",
@@ -67,36 +74,36 @@ const SET_LIMITS = {
        value: volume.max_bandwidth_bytes && formatExactSize(volume.max_bandwidth_bytes)},
       {name: "weight", label: "Weight", type: "number", value: volume.weight,
        hint: "Its share of a saturated controller"}],
-    submit: ({iops, bandwidth, weight}) => callApi("PATCH", getVolumePath(volume), {
+    submit: ({iops, bandwidth, weight}) => setChangedFields(volume, {
       max_iops: iops || 0, max_bandwidth_bytes: bandwidth ? parseSize(bandwidth) : 0, weight}),
   }),
 };
 
 const SET_POLICY = {
-  label: "Set policy", checkObject: checkVolume,
+  label: "Set policy",
   describeDialog: volume => ({
     title: `Set the policy of ${volume.name}`,
     risk: "The policy decides what a power failure loses. Choose battery-backed only if a UPS " +
           "always lasts until the cluster has stopped.",
     fields: [{...POLICY_FIELD, value: volume.policy}],
-    submit: values => callApi("PATCH", getVolumePath(volume), values),
+    submit: values => changeVolume(volume, "PATCH", "", values),
   }),
 };
 
 const RENAME_VOLUME = {
-  label: "Rename", checkObject: checkVolume,
+  label: "Rename",
   describeDialog: volume => ({
     title: `Rename ${volume.name}`,
     text: "Open connections keep working. New ones need the new name.",
     fields: [{name: "new_name", label: "New name", value: volume.name}],
     submit: async values =>
-      ({...await callApi("POST", `${getVolumePath(volume)}/rename`, values), ...values}),
+      ({...await changeVolume(volume, "POST", "/rename", values), ...values}),
     finish: result => openPage("volumes", result.new_name),
   }),
 };
 
 const DELETE_VOLUME = {
-  label: "Delete", style: "critical", checkObject: checkVolume,
+  label: "Delete", style: "critical",
   describeDialog: volume => ({
     title: `Delete ${volume.name}`,
     risk: "Every host loses its grant of this volume. It can be restored for 24 hours, unless " +
@@ -106,7 +113,7 @@ const DELETE_VOLUME = {
       detach: "Disconnect the hosts that have it attached. Their I/O fails.",
       with_snapshots: "Delete its snapshots too.",
     },
-    submit: (values, confirmed) => callApi("DELETE", getVolumePath(volume), confirmed),
+    submit: (values, confirmed) => changeVolume(volume, "DELETE", "", confirmed),
     finish: () => openPage("volumes"),
   }),
 };

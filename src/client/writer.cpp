@@ -33,6 +33,7 @@ void Writer::confirm_probe() {
   SYMBLOCK_CHECK(is_probing_);
   is_probing_ = false;
   std::swap(evidence_, probe_times_);
+  if (!first_evidence_) first_evidence_ = evidence_;
   answer_challenges(probed_count_);
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -52,6 +53,8 @@ class Writer {
   // challenges, and makes its copy the evidence. needs_probe is true afterward if more have
   // arrived.
   void confirm_probe();
+  // Returns to the evidence of the first probe, if later probes may have proved nothing.
+  void revert_evidence() { evidence_ = first_evidence_.value_or(ShardTimes()); }
   // The client may have ended. Each write that is challenged, now or later, is dropped and
   // completes with ECANCELED. The other writes continue.
   void end();
@@ -67,6 +70,7 @@ class Writer {
   Handler& handler_;
   const WriterId id_;
   ShardTimes evidence_;
+  std::optional<ShardTimes> first_evidence_;
   ShardTimes probe_times_;
   std::vector<WriteChallenge> challenges_;            // Unanswered, oldest first.
   std::vector<ClientOperation*> unconfirmed_writes_;  // Their homes have refused them.

@@ -23,10 +23,12 @@ AttachedVolume::AttachedVolume(ClusterAccess& cluster, RequestMetrics& metrics, 
       session_(*cluster.get_session()),
       metrics_(metrics),
       target_(std::move(target)),
-      attachment_id_(session_.attachments.record_open({.volume_id = target_.volume.id,
-                                                       .export_name = target_.export_name,
-                                                       .is_writable = target_.is_writable,
-                                                       .cut_version = target_.volume.cut_version})),
+      attachment_id_(session_.attachments.record_open(
+          {.volume_id = target_.volume.id,
+           .export_name = target_.export_name,
+           .is_writable = target_.is_writable,
+           .cut_version = target_.volume.cut_version,
+           .finished_version = target_.is_ordered ? ConnectionOrder::kInitialFinishedVersion : 0})),
       is_pinned_(is_pinned_name(target_.export_name)),
       ping_deadline_(session_.context.reactor.get_time() + kMaxPingWait) {
   if (target_.is_writable) session_.client.connect_all();

@@ -23,6 +23,7 @@ class AttachedVolume final : private CompletionHandler {
     std::string export_name;  // As the client sent it.
     VolumeHandle volume;
     bool is_writable = false;
+    bool is_ordered = false;  // The connection will be a ConnectionOrder::Member.
   };
 
   enum class CloseReason : uint8_t {

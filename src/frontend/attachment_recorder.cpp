@@ -1,5 +1,6 @@
 #include "frontend/attachment_recorder.hpp"
 
+#include <algorithm>
 #include <utility>
 
 namespace symblock {
@@ -32,6 +33,16 @@ void AttachmentRecorder::record_first_write(AttachmentId id) {
   pending_ids_.insert(id);
   add_event().writing_ids.push_back(id);
   send_update();
+}
+
+void AttachmentRecorder::record_progress(WriteProgress progress) {
+  add_event().progress.push_back(progress);
+  send_update();
+}
+
+bool AttachmentRecorder::has_pending_progress() const {
+  return std::ranges::any_of(batches_,
+                             [](const Batch& batch) { return !batch.update.progress.empty(); });
 }
 
 void AttachmentRecorder::record_interruption(AttachmentId id) {

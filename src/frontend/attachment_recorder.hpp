@@ -19,8 +19,12 @@ class AttachmentRecorder {
   void record_first_write(AttachmentId id);
   // Once this is false, the store's map has the outcome of the two calls above.
   [[nodiscard]] bool is_pending(AttachmentId id) const { return pending_ids_.contains(id); }
+  void record_progress(WriteProgress progress);
   void record_interruption(AttachmentId id);
   void record_close(AttachmentId id);
+
+  // Whether a call of record_progress has not been committed yet.
+  [[nodiscard]] bool has_pending_progress() const;
 
   // Call it once per FrontEndOptions::check_interval.
   void handle_tick() { send_update(); }

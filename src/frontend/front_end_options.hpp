@@ -41,6 +41,12 @@ struct FrontEndOptions {
   // While a request waits for memory, a connection is closed if its client has neither
   // finished sending a write nor read its replies for this long.
   Duration stall_timeout = std::chrono::seconds(30);
+  // The waits of a new NBD connection's writes (frontend/connection_order.hpp): for a sibling's
+  // client, for the fence of a closed session, and for a silent server, which then loses its
+  // session.
+  Duration sibling_client_timeout = std::chrono::seconds(2);
+  Duration sibling_fence_timeout = std::chrono::seconds(4);
+  Duration sibling_server_timeout = std::chrono::seconds(5);
   // The period of timeout checks, and of attempts to open a session.
   Duration check_interval = std::chrono::milliseconds(100);
   uint32_t max_connections = 1024;      // Per thread.

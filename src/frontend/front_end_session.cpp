@@ -22,6 +22,7 @@ FrontEndSession::FrontEndSession(SessionContext session_context, Identity identi
 
 void FrontEndSession::handle_tick() {
   attachments.handle_tick();
+  connection_order.handle_tick();
   report_checksum_failures();
 }
 

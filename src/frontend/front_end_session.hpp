@@ -3,6 +3,7 @@
 
 #include "client/client.hpp"
 #include "frontend/attachment_recorder.hpp"
+#include "frontend/connection_order.hpp"
 
 namespace symblock {
 
@@ -17,6 +18,7 @@ class FrontEndSession {
   const SessionContext context;
   Client client;
   AttachmentRecorder attachments{context};
+  ConnectionOrder connection_order{context, attachments};
 
  private:
   void report_checksum_failures();

@@ -62,6 +62,10 @@ class Connection {
     for (const ByteSpan part : parts) destination = store_bytes(destination, part);
   }
   [[nodiscard]] virtual size_t get_unsent_size() const = 0;
+  // Returns the number of bytes that this machine has received and not yet passed to handle_input.
+  virtual size_t measure_undelivered_input() = 0;
+  // Whether this machine has received the end of the input, which may follow undelivered bytes.
+  virtual bool poll_input_end() = 0;
   // poll_peer_check returns a state that the peer's end had after the last start_peer_check. Over a
   // network, that is kUnconfirmed until the peer's machine has answered output from after the
   // start.

@@ -165,6 +165,20 @@ void Ring::dispatch_completions() {
   receive_scheduler_.dispatch_starved();
 }
 
+size_t Ring::count_undispatched_bytes(const CompletionTarget& target) {
+  copy_completions();
+  while (io_uring_cq_has_overflow(&ring_)) {
+    check_enter_result(io_uring_get_events(&ring_));
+    copy_completions();
+  }
+  size_t size = 0;
+  for (const Completion& completion : std::span(completions_).subspan(next_index_)) {
+    if (completion.user_data == encode_user_data(&target, kReceiveTag))
+      size += std::max(completion.result, 0);
+  }
+  return size;
+}
+
 void Ring::discard_completion(const CompletionTarget& target) {
   for (size_t index = next_index_;; ++index) {
     while (index == completions_.size()) collect_completions(std::chrono::seconds(1));

@@ -35,6 +35,8 @@ class Ring {
   // Whether collect_completions would find something. Makes no system call.
   [[nodiscard]] bool has_kernel_events() const;
   void dispatch_completions();
+  // Returns the bytes that `target` has received in completions that are not dispatched yet.
+  size_t count_undispatched_bytes(const CompletionTarget& target);
   // Waits for the only operation of `target` and drops its completion. Others stay collected.
   void discard_completion(const CompletionTarget& target);
 

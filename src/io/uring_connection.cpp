@@ -41,6 +41,11 @@ class StreamSocket final : public UringSocket, private CompletionTarget, private
   void start_connecting(const Endpoint& endpoint);
   void shut_down();
   void transfer_to(UringLoop& target, Reactor::AcceptCallback callback);
+  size_t measure_undelivered_input();
+  [[nodiscard]] bool poll_input_end() const {
+    pollfd entry{.fd = socket_.get(), .events = POLLRDHUP, .revents = 0};
+    return poll(&entry, 1, 0) != 0;
+  }
   void start_peer_check() { check_position_ = sent_size_ + output_.size(); }
   [[nodiscard]] PeerState poll_peer_check() const;
 
@@ -169,6 +174,15 @@ void StreamSocket::finish_transfer() {
   target.post([transfer = std::move(transfer_)] {
     transfer->callback(transfer->target.adopt_socket(std::move(transfer->socket)));
   });
+}
+
+// Receives are deferred to this thread's calls of io_uring_enter, so no byte moves from the socket
+// to the ring between the two measurements.
+size_t StreamSocket::measure_undelivered_input() {
+  const size_t ring_size = loop_.get_ring().count_undispatched_bytes(*this);
+  int socket_size = 0;
+  if (is_connected_) SYMBLOCK_CHECK(ioctl(socket_.get(), FIONREAD, &socket_size) == 0);
+  return ring_size + socket_size;
 }
 
 // A closed TCP socket answers new data with a reset, and never acknowledges it.
@@ -367,6 +381,8 @@ class UringConnection final : public Connection {
     socket_->store_output(destination, parts);
   }
   [[nodiscard]] size_t get_unsent_size() const override { return socket_->get_unsent_size(); }
+  size_t measure_undelivered_input() override { return socket_->measure_undelivered_input(); }
+  bool poll_input_end() override { return socket_->poll_input_end(); }
   void start_peer_check() override { socket_->start_peer_check(); }
   PeerState poll_peer_check() override { return socket_->poll_peer_check(); }
   void set_input_paused(bool is_paused) override { socket_->set_input_paused(is_paused); }

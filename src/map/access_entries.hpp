@@ -104,6 +104,10 @@ struct Attachment {
   bool is_superseded = false;  // A newer connection with its pinned name has begun to write.
   MapVersion host_deletion_version = 0;  // 0 if the host exists, or an earlier release deleted it.
   MapVersion cut_version = 0;            // Of the exported snapshot, or 0 for the volume.
+  // 0 unless its server orders connections (frontend/connection_order.hpp). The session's
+  // connections to the volume have finished the writes that precede attachments of this version.
+  MapVersion finished_version = 0;
+  MapVersion report_version = 0;  // The map version that last stored finished_version.
 };
 
 }  // namespace symblock

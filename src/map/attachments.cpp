@@ -18,6 +18,10 @@ namespace {
 
 constexpr HostId kDeletedHostId = std::numeric_limits<HostId>::max();
 
+bool has_write_progress(const ClusterMap& map) {
+  return map.settings.cluster_version >= kClusterVersion5;
+}
+
 // A host must not reserve a name by which it could not open the volume.
 bool is_export_allowed(const ClusterMap& map, HostId host_id, const Attachment& attachment) {
   const Volume* volume = map.find_live_volume(attachment.volume_id);
@@ -63,16 +67,18 @@ void add_attachments(MapEditor& editor, const Session& session,
       continue;
     }
     const auto pin = parse_pinned_name(map, attachment.export_name);
-    editor.put_attachment({.id = attachment.id,
-                           .session_id = session.id,
-                           .host_id = session.host_id,
-                           .volume_id = attachment.volume_id,
-                           .export_name = attachment.export_name,
-                           .is_writable = attachment.is_writable,
-                           .since_version = map.version,
-                           .first_version = pin ? pin->version : 0,
-                           .protocol = attachment.protocol,
-                           .cut_version = attachment.cut_version});
+    editor.put_attachment(
+        {.id = attachment.id,
+         .session_id = session.id,
+         .host_id = session.host_id,
+         .volume_id = attachment.volume_id,
+         .export_name = attachment.export_name,
+         .is_writable = attachment.is_writable,
+         .since_version = map.version,
+         .first_version = pin ? pin->version : 0,
+         .protocol = attachment.protocol,
+         .cut_version = attachment.cut_version,
+         .finished_version = has_write_progress(map) ? attachment.finished_version : 0});
     ++host_count;
     ++open_count;
   }
@@ -293,6 +299,13 @@ Result<void> update_attachments(MapEditor& editor, SessionId session_id,
     } else {
       record_newest_guest(editor, writer);
     }
+  }
+  for (const auto& [id, finished_version] : update.progress) {
+    if (!is_own(id) || !has_write_progress(map)) continue;
+    Attachment attachment = *map.find_attachment(id);
+    attachment.finished_version = std::max(attachment.finished_version, finished_version);
+    attachment.report_version = map.version;
+    editor.put_attachment(attachment);
   }
   for (const AttachmentId id : update.closed_ids | std::views::filter(is_own)) {
     editor.erase_attachment(id);

@@ -14,17 +14,24 @@
 
 namespace symblock {
 
+// Sets Attachment::finished_version. Before cluster version 5 it is ignored.
+struct WriteProgress {
+  AttachmentId id = 0;
+  MapVersion finished_version = 0;
+};
+
 // What has happened to one session's connections. An ID that is not the session's is ignored.
 struct AttachmentUpdate {
-  // Only id, volume_id, export_name, is_writable, protocol and cut_version are used. One is skipped
-  // if the host lacks that access, if the name is not the volume's or the snapshot's for that host,
-  // or if it would exceed a limit.
+  // Only id, volume_id, export_name, is_writable, protocol, cut_version and finished_version are
+  // used. One is skipped if the host lacks that access, if the name is not the volume's or the
+  // snapshot's for that host, or if it would exceed a limit.
   std::vector<Attachment> opened;
   // Each is about to write. With a pinned name, it supersedes that name's older attachments.
   // Otherwise it becomes Volume::newest_guest.
   std::vector<AttachmentId> writing_ids;
   std::vector<AttachmentId> closed_ids;       // The client has sent NBD_CMD_DISC.
   std::vector<AttachmentId> interrupted_ids;  // The connection has ended in any other way.
+  std::vector<WriteProgress> progress{};
 };
 
 // Whether the attachment is a mark: its connection has ended, and its client may reconnect.

@@ -91,6 +91,9 @@ struct ClusterSettings {
   uint64_t audit_entry_count = 0;  // Including those that the database has discarded.
   // The Volume::prune_version of the volumes that remain only as ancestors of clones.
   MapVersion parent_prune_version = 0;
+  // The map version that raised cluster_version to 5, and its next_volume_id. 0 in a later cluster.
+  MapVersion upgrade_5_version = 0;
+  VolumeId upgrade_5_next_volume_id = 0;
 };
 
 // Ordered, so that iteration is deterministic.

@@ -146,6 +146,8 @@ struct Volume {
   // rollback_cut_version is the cut of the snapshot for a failover, or 0.
   bool is_replica = false;
   NewestGuest newest_guest{};
+  // Of the last pinned name that a command of release 0.4.0 requested (map/pinned_name.hpp).
+  MapVersion untagged_pin_version = 0;
 
   [[nodiscard]] bool is_deleted() const { return deletion_version != 0; }
   [[nodiscard]] bool is_rolling_back() const { return rollback_version != 0 && !is_replica; }

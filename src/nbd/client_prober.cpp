@@ -61,6 +61,18 @@ void ClientProber::poll_handshake() {
   volume_.confirm_probe();
 }
 
+bool ClientProber::is_client_late() const {
+  return is_awaiting_client() && poll_count_ >= kFastPollCount + kMediumPollCount;
+}
+
+// A half-closed socket acknowledges probes while its end is behind unsent writes. Those must not
+// pass with the evidence of such a probe.
+void ClientProber::check_input_end() {
+  if (!has_network_evidence_ || !output_.connection.poll_input_end()) return;
+  has_network_evidence_ = false;
+  writer_.revert_evidence();
+}
+
 // A probe that has sent nothing starts again, so that it covers the new challenge too.
 void ClientProber::handle_challenge() {
   if (!has_sent_probe_) start_probe();
@@ -87,6 +99,7 @@ void ClientProber::poll_client() {
   // A proxy half-closes when its own client has gone. The unread input either has NBD_CMD_DISC, or
   // its end closes the connection.
   is_half_closed_ = state == PeerState::kHalfClosed;
+  has_network_evidence_ |= state == PeerState::kUnconfirmed;
   if (state == PeerState::kOpen || (is_half_closed_ && is_disconnecting_) ||
       !is_rule_enabled("nbd.probe_client")) {
     stop_polling();

@@ -30,6 +30,8 @@ class ClientProber {
     is_handshake_unconfirmed_ = false;
     if (is_suspended_) start_probe();
   }
+  // Call it before the first write or trim of each piece of input, if there has been a sibling.
+  void check_input_end();
   void handle_challenge();
   // After NBD_CMD_DISC, a client that has ended its output still waits for its replies.
   void handle_disconnect_request() { is_disconnecting_ = true; }
@@ -38,6 +40,9 @@ class ClientProber {
   [[nodiscard]] bool is_awaiting_disconnect_request() const { return is_half_closed_; }
   // Whether writes wait for an answer of the client's machine, or for the rest of the input.
   [[nodiscard]] bool is_awaiting_client() const { return has_sent_probe_ || is_half_closed_; }
+  [[nodiscard]] bool is_probing() const { return poll_timer_ != nullptr || is_suspended_; }
+  // Whether is_awaiting_client has lasted longer than a delayed acknowledgement.
+  [[nodiscard]] bool is_client_late() const;
 
  private:
   void poll_handshake();
@@ -57,6 +62,7 @@ class ClientProber {
   const std::function<void()> handle_exhaustion_;
   bool is_handshake_unconfirmed_ = false;
   bool is_disconnecting_ = false;
+  bool has_network_evidence_ = false;         // A challenge was answered over TCP.
   std::optional<Timestamp> trim_probe_time_;  // Set while a long trim's probe is delayed.
 
   // Of the current probe.

@@ -9,6 +9,9 @@ namespace {
 
 // No further option is handled while more than this is unsent.
 constexpr size_t kMaxNegotiationOutput = size_t{64} << 10;
+// The siblings' reports need etcd, which an open connection should not. Slower ones delay only
+// writes.
+constexpr Duration kMaxSiblingWait = std::chrono::milliseconds(200);
 
 }  // namespace
 
@@ -122,25 +125,41 @@ void NbdConnection::start_attachment() {
   volume_.emplace(context_.cluster, context_.metrics,
                   AttachedVolume::Target{.export_name = target.name,
                                          .volume = target.volume,
-                                         .is_writable = !target.is_read_only});
+                                         .is_writable = !target.is_read_only,
+                                         .is_ordered = !target.is_read_only});
   is_attached_ = true;
 }
 
 bool NbdConnection::finish_negotiation(ByteSpan& input) {
-  if (volume_->is_open_pending()) return false;
-  const Result<void> opening = volume_->finish_open();
-  if (!opening) {
-    end_attachment();
-    is_closing_ = negotiation_.refuse_export(opening.error()) == Negotiation::Step::kClose;
-    return !is_closing_ && negotiate(input);
+  if (!member_) {
+    if (volume_->is_open_pending()) return false;
+    const Result<void> opening = volume_->finish_open();
+    if (!opening) {
+      end_attachment();
+      is_closing_ = negotiation_.refuse_export(opening.error()) == Negotiation::Step::kClose;
+      return !is_closing_ && negotiate(input);
+    }
+    if (!negotiation_.get_export().is_read_only) {
+      member_.emplace(context_.cluster.get_session()->connection_order,
+                      volume_->get_attachment_id());
+      sibling_deadline_ = context_.reactor.get_time() + kMaxSiblingWait;
+    }
   }
-  start_transmission();
+  if (member_ && member_->is_blocked() && context_.reactor.get_time() < sibling_deadline_) {
+    return false;
+  }
+  start_transmission(input.size());
   return transmit(input);
 }
 
-void NbdConnection::start_transmission() {
-  transmission_.emplace(context_.reactor, *socket_, negotiation_, *volume_, context_.pool,
-                        context_.host_budget, [this](std::string_view reason) {
+void NbdConnection::start_transmission(size_t unconsumed_size) {
+  const auto measure_input = [this] {
+    return backlog_.size() - backlog_position_ + socket_->measure_undelivered_input();
+  };
+  transmission_.emplace(context_.cluster.get_session()->context, *socket_, negotiation_, *volume_,
+                        member_ ? &*member_ : nullptr, context_.pool, context_.host_budget,
+                        unconsumed_size + socket_->measure_undelivered_input(), measure_input,
+                        [this](std::string_view reason) {
                           if (!reason.empty()) {
                             context_.record_refusal(fmt::format(
                                 "export {:?}: {}", negotiation_.get_export().name, reason));
@@ -155,6 +174,7 @@ void NbdConnection::end_attachment_if_closed() {
 
 void NbdConnection::end_attachment() {
   is_attached_ = false;
+  if (member_) member_->leave();
   // Only NBD_CMD_DISC shows that a client that has used the volume will not reconnect.
   volume_->close(is_closing_ ? AttachedVolume::CloseReason::kDetached
                              : AttachedVolume::CloseReason::kInterrupted);

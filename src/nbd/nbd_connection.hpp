@@ -61,7 +61,7 @@ class NbdConnection final : public WaitingHook, private StreamHandler {
   bool transmit(ByteSpan& input);
 
   void start_attachment();
-  void start_transmission();
+  void start_transmission(size_t unconsumed_size);
   void end_attachment_if_closed();
   void end_attachment();
 
@@ -73,6 +73,7 @@ class NbdConnection final : public WaitingHook, private StreamHandler {
   std::unique_ptr<Connection> socket_;  // Null once closed.
   Negotiation negotiation_;
   std::optional<AttachedVolume> volume_;
+  std::optional<ConnectionOrder::Member> member_;  // Set once a writable attachment is committed.
   std::optional<Transmission> transmission_;
   ByteBuffer backlog_;  // Input that could not be handled on arrival.
   size_t backlog_position_ = 0;
@@ -82,6 +83,7 @@ class NbdConnection final : public WaitingHook, private StreamHandler {
   bool is_input_paused_ = false;
   bool is_closing_ = false;  // Ignores input, and closes once everything is answered.
   Timestamp handshake_start_time_;
+  Timestamp sibling_deadline_{};  // Until then, the handshake waits for the older siblings.
   Timestamp progress_time_;  // When it last drained its output, or held no memory for its client.
 };
 

@@ -8,18 +8,27 @@
 
 namespace symblock::nbd {
 
-Transmission::Transmission(Reactor& reactor, Connection& output, Negotiation& negotiation,
-                           AttachedVolume& volume, RequestPool& pool,
-                           FrontEndMemoryBudget* host_budget, CloseCallback close_connection)
+Transmission::Transmission(const SessionContext& context, Connection& output,
+                           Negotiation& negotiation, AttachedVolume& volume,
+                           ConnectionOrder::Member* member, RequestPool& pool,
+                           FrontEndMemoryBudget* host_budget, size_t early_input_size,
+                           InputMeasure measure_input, CloseCallback close_connection)
     : output_(ReplyOutput{output}),
       export_(negotiation.get_export()),
       volume_(volume),
       pool_(pool),
       account_{.volume_id = export_.volume.id, .host_budget = host_budget},
+      member_(member),
+      measure_input_(std::move(measure_input)),
+      early_input_size_(early_input_size),
       close_connection_(std::move(close_connection)),
-      reactor_(reactor) {
+      reactor_(context.reactor) {
+  if (member != nullptr) {
+    barriers_.emplace(context, *member, started_requests_,
+                      static_cast<WriteBarriers::Source&>(*this));
+  }
   volume_.create_writer(*this);
-  prober_.emplace(reactor, volume_, *output_, export_, started_requests_, [this] {
+  prober_.emplace(context.reactor, volume_, *output_, export_, started_requests_, [this] {
     close_connection_("a write was challenged more often than its reply has bytes for probes");
   });
   prober_->probe_with_handshake([&] { negotiation.accept_export(); });
@@ -45,6 +54,7 @@ void Transmission::close_output() {
 }
 
 Transmission::Step Transmission::consume_input(ByteSpan& input) {
+  has_checked_input_end_ = false;
   Step step = Step::kContinue;
   while (step == Step::kContinue) {
     if (header_size_ != sizeof header_) {
@@ -61,13 +71,30 @@ Transmission::Step Transmission::consume_input(ByteSpan& input) {
     prober_->handle_disconnect_request();
     volume_.handle_disconnect_request();
   }
-  return step;
+  return last_step_ = step;
+}
+
+WriteBarriers::InputState Transmission::get_input_state() const {
+  const bool is_write_held = request_ != nullptr && last_step_ == Step::kBlocked;
+  return {.command_position = command_position_,
+          .is_closed = !output_,
+          .has_ended = !output_ || last_step_ == Step::kClose,
+          .needs_input = last_step_ == Step::kNeedsInput,
+          .is_write_held = is_write_held,
+          .is_probing = prober_ && prober_->is_probing(),
+.is_probe_late = prober_ && prober_->is_client_late()};
+}
+
+void Transmission::close_overtaken_connection() {
+  record_probe("nbd.overtaken_connection_closed");
+  close_connection_("a stalled write could replace one of a newer connection");
 }
 
 Transmission::Step Transmission::consume_header(ByteSpan& input) {
   const size_t size = std::min(input.size(), sizeof header_ - header_size_);
   store_bytes(reinterpret_cast<std::byte*>(&header_) + header_size_, input.first(size));
   input = input.subspan(size);
+  input_position_ += size;
   header_size_ += size;
   if (header_size_ != sizeof header_) return Step::kNeedsInput;
   if (header_.magic != kRequestMagic) return Step::kAbort;
@@ -108,13 +135,27 @@ Transmission::Step Transmission::consume_payload(ByteSpan& input) {
   const size_t size = std::min<size_t>(input.size(), payload_length_);
   if (check_result_) store_bytes(get_missing_payload().data(), input.first(size));
   input = input.subspan(size);
+  input_position_ += size;
   payload_length_ -= size;
   return payload_length_ == 0 ? Step::kContinue : Step::kNeedsInput;
 }
 
 Transmission::Step Transmission::start_request() {
+  if (is_mutation(header_.command) && check_result_) {
+    // No newer connection has waited for it, and the client may have given up the handshake.
+    if (command_position_ < early_input_size_ && is_rule_enabled("nbd.refuse_early_writes")) {
+      close_connection_("a write arrived before the end of the handshake");
+      return Step::kAbort;
+    }
+    // The payload has been received first, so that the stalls of several clients are concurrent.
+    if (member_->hold_write()) return Step::kBlocked;
+    if (member_->has_had_siblings() && !std::exchange(has_checked_input_end_, true)) {
+      prober_->check_input_end();
+    }
+  }
   Request& request = *std::exchange(request_, nullptr);
   request.header = header_;
+  request.input_position = std::exchange(command_position_, input_position_);
   request.context_index = 0;
   request.start_time = reactor_.get_time();
   header_size_ = 0;
@@ -139,7 +180,10 @@ void Transmission::handle_completion(BlockRequest& block_request, int error) {
 }
 
 // A closed connection's writer has ended, and gets no challenges.
-void Transmission::handle_challenge() { prober_->handle_challenge(); }
+void Transmission::handle_challenge() {
+  if (barriers_->has_overtaken_writes()) return close_overtaken_connection();
+  prober_->handle_challenge();
+}
 
 void Transmission::finish_request(Request& request, Error error) {
   // The write may still take effect, so the client must not take it as failed and go on.

@@ -12,10 +12,11 @@
 #include "nbd/command.hpp"
 #include "nbd/negotiation.hpp"
 #include "nbd/request.hpp"
+#include "nbd/write_barriers.hpp"
 
 namespace symblock::nbd {
 
-class Transmission final : private AttachedVolume::Handler {
+class Transmission final : private AttachedVolume::Handler, private WriteBarriers::Source {
  public:
   enum class Step : uint8_t {
     kContinue,    // Internal.
@@ -28,10 +29,14 @@ class Transmission final : private AttachedVolume::Handler {
   // `close_connection` runs if no correct reply is possible. Its argument is for the log, or empty.
   using CloseCallback = std::function<void(std::string_view reason)>;
 
-  // Ends the handshake of `negotiation`. `volume` is open.
-  Transmission(Reactor& reactor, Connection& output, Negotiation& negotiation,
-               AttachedVolume& volume, RequestPool& pool, FrontEndMemoryBudget* host_budget,
-               CloseCallback close_connection);
+  // Returns the number of bytes that this machine has received, and consume_input has not consumed.
+  using InputMeasure = std::function<size_t()>;
+
+  // Ends the handshake of `negotiation`. `volume` is open. `member` is null if it is read-only.
+  Transmission(const SessionContext& context, Connection& output, Negotiation& negotiation,
+               AttachedVolume& volume, ConnectionOrder::Member* member, RequestPool& pool,
+               FrontEndMemoryBudget* host_budget, size_t early_input_size,
+               InputMeasure measure_input, CloseCallback close_connection);
   // Requires that no request is unfinished, or that the client has been destroyed.
   ~Transmission() override;
 
@@ -65,6 +70,9 @@ class Transmission final : private AttachedVolume::Handler {
   void drop_request(Request& request);
   void handle_completion(BlockRequest& block_request, int error) override;
   void handle_challenge() override;
+  uint64_t measure_input_end() override { return input_position_ + measure_input_(); }
+  [[nodiscard]] WriteBarriers::InputState get_input_state() const override;
+  void close_overtaken_connection() override;
 
   std::optional<ReplyOutput> output_;  // Empty once closed.
   const Export export_;
@@ -75,7 +83,16 @@ class Transmission final : private AttachedVolume::Handler {
   std::vector<Request*> deferred_requests_;  // Finished, and behind ReplyOutput::next_request.
   std::optional<ClientProber> prober_;       // Empty once closed.
 
+  ConnectionOrder::Member* const member_;
+  std::optional<WriteBarriers> barriers_;  // Empty if the connection is read-only.
+  const InputMeasure measure_input_;
+  const size_t early_input_size_;  // What had arrived before the end of the handshake.
+  uint64_t input_position_ = 0;    // The bytes that have been consumed.
+  Step last_step_ = Step::kNeedsInput;
+  bool has_checked_input_end_ = false;  // In this call of consume_input.
+
   // The command that is being received.
+  uint64_t command_position_ = 0;
   RequestHeader header_{};
   size_t header_size_ = 0;
   Request* request_ = nullptr;   // Set once the command is admitted.

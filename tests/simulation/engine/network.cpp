@@ -87,6 +87,17 @@ class Network::SimulatedConnection final : public Connection {
   [[nodiscard]] size_t get_unsent_size() const override {
     return socket_->output.size() - socket_->sent_output_size;
   }
+  size_t measure_undelivered_input() override {
+    if (socket_->is_held) return 0;
+    size_t size = 0;
+    for (const Segment& segment : socket_->input) {
+      if (segment.arrival_time > network_.world_.get_time()) break;
+      size += segment.bytes.size() - segment.delivered_size;
+    }
+    return size;
+  }
+  // A simulated socket has no half-close, and poll_peer_check reports its close.
+  bool poll_input_end() override { return false; }
   void start_peer_check() override { has_new_output_ = false; }
   PeerState poll_peer_check() override {
     const Socket& peer = *socket_->peer;

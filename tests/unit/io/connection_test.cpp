@@ -100,6 +100,20 @@ class ConnectionTest : public ReactorFixture {
   std::deque<Stream> clients;
 };
 
+TEST_F(ConnectionTest, UndeliveredInputCoversTheSocketAndTheRing) {
+  constexpr size_t kSize = 6500;
+  ASSERT_TRUE(start_listener(socket_path));
+  const FileDescriptor client = connect_socket(socket_path);
+  ASSERT_TRUE(run_until([&] { return servers.size() == 1; }));
+  ASSERT_EQ(write(client.get(), data.data(), kSize), kSize);
+  Stream& server = servers.front();
+  server.input_callback = [&] {
+    EXPECT_EQ(server.input.size() + server.connection->measure_undelivered_input(), kSize);
+  };
+  server.input_callback();
+  EXPECT_TRUE(run_until([&] { return server.input.size() == kSize; }));
+}
+
 TEST_F(ConnectionTest, BusyConnectionsTakeTurnsWithTheBuffers) {
   constexpr size_t kConnectionCount = 40;
   const ByteVector bytes = make_random_bytes(400'000, 0);

@@ -19,6 +19,7 @@
 #include "map/move_transitions.hpp"
 #include "map/node_transitions.hpp"
 #include "map/nvme_transitions.hpp"
+#include "map/pinned_name.hpp"
 #include "map/pool_placement.hpp"
 #include "map/shutdown_transitions.hpp"
 #include "map/snapshot_transitions.hpp"
@@ -298,6 +299,9 @@ Result<void> execute_host_operation(MapEditor& editor, const AdminRequest& reque
       return {};
     case AdminOperation::kPinVolume:
       first_id = editor.get_map().version;
+      if (request.max_cluster_version < kClusterVersion5 && request.ids.size() == 1) {
+        record_untagged_pin(editor, request.ids.front());
+      }
       return {};
     default:
       return execute_snapshot_operation(editor, request, first_id);

@@ -106,7 +106,7 @@ std::string issue_pinned_name(ClusterConnection& connection, const std::string& 
   const Volume& volume = require_volume(*map, volume_name, connection.get_host_name());
   const AdminReply reply = require_success(connection.send_request(
       {.operation = AdminOperation::kPinVolume, .name = volume.name, .ids = {volume.id}}));
-  return format_pinned_name(volume, static_cast<MapVersion>(reply.first_id));
+  return format_pinned_name(*map, volume, static_cast<MapVersion>(reply.first_id));
 }
 
 }  // namespace symblock

@@ -36,6 +36,11 @@ Result<void> raise_cluster_version(MapEditor& editor, uint32_t cluster_version) 
                       fmt::join(names, ", "));
   }
   editor.set_cluster_version(cluster_version);
+  if (cluster_version == kClusterVersion5) {
+    ClusterSettings& settings = editor.edit_settings();
+    settings.upgrade_5_version = editor.get_map().version;
+    settings.upgrade_5_next_volume_id = settings.next_volume_id;
+  }
   return {};
 }
 

@@ -134,10 +134,9 @@ Response Association::identify(const Command& command) {
   record_identification(id, selector);
   const auto found = view_.namespaces.find(id);
   const Namespace* entry = found == view_.namespaces.end() ? nullptr : &found->second;
-  if (selector == NVME_IDENTIFY_CNS_NS)
-    return {.data = encode_namespace(identity_.cluster_id, entry)};
+  if (selector == NVME_IDENTIFY_CNS_NS) return {.data = encode_namespace(entry)};
   if (entry == nullptr) return make_permanent_error(NVME_SC_INVALID_NS);
-  return {.data = encode_namespace_descriptors(identity_.cluster_id, *entry)};
+  return {.data = encode_namespace_descriptors(*entry)};
 }
 
 // Linux rejects a namespace while any path still has its predecessor, which has the same UUID, and

@@ -4,6 +4,8 @@
 
 #include <xxhash.h>
 
+#include "map/volume_tag.hpp"
+
 namespace symblock::nvme {
 namespace {
 
@@ -54,7 +56,9 @@ Result<HostView> make_host_view(const ClusterMap& map, const Node& node,
     if (volume == nullptr || grant.namespace_id == 0) continue;
     view.namespaces[grant.namespace_id] = {
         volume->id, volume->size, grant.is_writable,
-        std::max(grant.namespace_version, grant.reported_damage_version)};
+        std::max(grant.namespace_version, grant.reported_damage_version),
+        precedes_volume_tags(map, *volume) ? map.settings.cluster_id
+                                           : get_volume_tag(map, *volume)};
   }
   return view;
 }

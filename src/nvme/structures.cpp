@@ -24,14 +24,14 @@ void store_text(std::span<char> field, std::string_view text, char padding = ' '
   std::fill(std::ranges::copy(text, field.begin()).out, field.end(), padding);
 }
 
-// Serves as the NGUID and as a UUID of version 8. It starts like that of the subsystem.
-std::array<uint8_t, 16> make_namespace_uuid(uint64_t cluster_id, VolumeId volume_id) {
+// Serves as the NGUID and as a UUID of version 8.
+std::array<uint8_t, 16> make_namespace_uuid(const Namespace& entry) {
   std::array<uint8_t, 16> uuid{};
-  SYMBLOCK_CHECK(volume_id >> 40 == 0);
-  boost::endian::store_big_u48(uuid.data(), cluster_id >> 16);
+  SYMBLOCK_CHECK(entry.volume_id >> 40 == 0);
+  boost::endian::store_big_u48(uuid.data(), entry.uuid_tag >> 16);
   uuid[6] = uuid[8] = 0x80;
-  boost::endian::store_big_u16(&uuid[9], static_cast<uint16_t>(cluster_id));
-  boost::endian::store_big_u40(&uuid[11], volume_id);
+  boost::endian::store_big_u16(&uuid[9], static_cast<uint16_t>(entry.uuid_tag));
+  boost::endian::store_big_u40(&uuid[11], entry.volume_id);
   return uuid;
 }
 
@@ -97,7 +97,7 @@ ByteVector encode_controller(const ControllerIdentity& controller) {
   return encode_structure(data);
 }
 
-ByteVector encode_namespace(uint64_t cluster_id, const Namespace* entry) {
+ByteVector encode_namespace(const Namespace* entry) {
   nvme_id_ns data{};
   if (entry == nullptr) return encode_structure(data);
   data.nsze = data.ncap = data.nuse = entry->size / kSectorSize;
@@ -109,13 +109,13 @@ ByteVector encode_namespace(uint64_t cluster_id, const Namespace* entry) {
   data.npwg = data.npwa = data.npdg = data.npda = data.nows = kLastSectorOfBlock;
   data.anagrpid = kAnaGroupId;
   data.nsattr = entry->is_writable ? 0 : NVME_NS_NSATTR_WRITE_PROTECTED;
-  std::ranges::copy(make_namespace_uuid(cluster_id, entry->volume_id), data.nguid);
+  std::ranges::copy(make_namespace_uuid(*entry), data.nguid);
   data.lbaf[0].ds = std::countr_zero(kSectorSize);
   return encode_structure(data);
 }
 
-ByteVector encode_namespace_descriptors(uint64_t cluster_id, const Namespace& entry) {
-  const auto uuid = make_namespace_uuid(cluster_id, entry.volume_id);
+ByteVector encode_namespace_descriptors(const Namespace& entry) {
+  const auto uuid = make_namespace_uuid(entry);
   ByteVector bytes;
   for (const uint8_t type : {NVME_NIDT_NGUID, NVME_NIDT_UUID}) {
     append_bytes(bytes, encode_structure(nvme_ns_id_desc{.nidt = type, .nidl = sizeof uuid}));

@@ -25,8 +25,8 @@ uint32_t get_supported_notices(const ControllerIdentity& controller);
 // Each returns NVME_IDENTIFY_DATA_SIZE bytes.
 ByteVector encode_controller(const ControllerIdentity& controller);
 // `entry` is null for an inactive namespace.
-ByteVector encode_namespace(uint64_t cluster_id, const Namespace* entry);
-ByteVector encode_namespace_descriptors(uint64_t cluster_id, const Namespace& entry);
+ByteVector encode_namespace(const Namespace* entry);
+ByteVector encode_namespace_descriptors(const Namespace& entry);
 ByteVector encode_active_namespaces(const HostView& view, uint32_t previous_id);
 
 ByteVector encode_health_log();

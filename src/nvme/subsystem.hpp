@@ -21,6 +21,7 @@ struct Namespace {
   // The ID is valid in this map version, and the host needs no flush error for earlier damage. A
   // host's device outlasts its associations, so all of them use this as VolumeHandle::open_version.
   MapVersion open_version = 0;
+  uint64_t uuid_tag = 0;  // The part of the UUID that is not the volume's ID.
 
   friend bool operator==(const Namespace&, const Namespace&) = default;
 };

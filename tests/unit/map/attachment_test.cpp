@@ -38,7 +38,7 @@ class AttachmentTest : public testing::Test, public MapBuilder {
 
   Attachment make_pinned_attachment(AttachmentId id, MapVersion version) {
     Attachment attachment = make_attachment(id);
-    attachment.export_name = format_pinned_name(*get_map().find_volume(1), version);
+    attachment.export_name = format_pinned_name(get_map(), *get_map().find_volume(1), version);
     return attachment;
   }
 

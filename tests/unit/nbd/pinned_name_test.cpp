@@ -14,7 +14,7 @@ class PinnedNameTest : public NbdFixture {
     cluster.is_announcing = false;
     RawClient& client = start_negotiation();
     const MapPointer map = cluster.get_map();
-    const std::string name = format_pinned_name(*map->find_volume(volume_id), map->version);
+    const std::string name = format_pinned_name(*map, *map->find_volume(volume_id), map->version);
     EXPECT_EQ(client.exchange_go(name).back().type, kReplyAck);
     world.run_for(std::chrono::seconds(1));
     cluster.choose_status = [this](fake::ReceivedRequest& request) -> std::optional<IoStatus> {

@@ -63,6 +63,9 @@ class AttachedVolume final : private CompletionHandler {
   // Call it before each write or trim, and hold that back while it returns false. The first one by
   // a pinned name waits until the map has superseded the name's older connections.
   bool prepare_write();
+  // Whether a newer connection with the same pinned name has begun to write. This one's writes then
+  // fail, and it must confirm no challenge.
+  [[nodiscard]] bool is_superseded() const;
   // Makes the attachment its volume's newest guest. Repeat the call until it returns true.
   bool record_guest();
   [[nodiscard]] NewestGuest get_newest_guest() const;
@@ -87,9 +90,6 @@ class AttachedVolume final : private CompletionHandler {
   [[nodiscard]] Result<void> check_name(const ClusterMap& map, const Attachment* attachment) const;
   // Whether the map has the record of the first write, and the client has that map.
   bool is_first_write_recorded();
-  // Whether a newer connection with the same pinned name has begun to write. This one's writes then
-  // fail, and it must confirm no challenge.
-  [[nodiscard]] bool is_superseded() const;
   void handle_completion(BlockRequest& request, int error) override;
 
   ClusterAccess& cluster_;

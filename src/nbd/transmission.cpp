@@ -82,7 +82,7 @@ WriteBarriers::InputState Transmission::get_input_state() const {
           .needs_input = last_step_ == Step::kNeedsInput,
           .is_write_held = is_write_held,
           .is_probing = prober_ && prober_->is_probing(),
-.is_probe_late = prober_ && prober_->is_client_late()};
+          .is_probe_late = prober_ && prober_->is_client_late()};
 }
 
 void Transmission::close_overtaken_connection() {
@@ -188,6 +188,15 @@ void Transmission::handle_challenge() {
 void Transmission::finish_request(Request& request, Error error) {
   // The write may still take effect, so the client must not take it as failed and go on.
   if (error.code == ESHUTDOWN) close_connection_({});
+  if (is_mutation(request.header.command)) {
+    // As the destination of a migration, whose source has reconnected. Its client's next connection
+    // is the newest.
+    if (error.code == EACCES && !has_written_ && volume_.is_superseded()) {
+      close_connection_(
+          "a newer connection with the pinned name wrote before this one's first write");
+    }
+    has_written_ |= error.code == 0;
+  }
   if (output_ && output_->next_request == &request && error.code != 0) {
     close_connection_("a write failed after its reply had begun: " + error.message);
   }

@@ -89,6 +89,7 @@ class Transmission final : private AttachedVolume::Handler, private WriteBarrier
   const size_t early_input_size_;  // What had arrived before the end of the handshake.
   uint64_t input_position_ = 0;    // The bytes that have been consumed.
   Step last_step_ = Step::kNeedsInput;
+  bool has_written_ = false;            // A write or trim has succeeded.
   bool has_checked_input_end_ = false;  // In this call of consume_input.
 
   // The command that is being received.

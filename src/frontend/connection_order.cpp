@@ -189,8 +189,8 @@ void ConnectionOrder::update_wait(const ClusterMap& map, const VolumeConnections
   }
 
   auto awaited_sessions = std::exchange(member.awaited_sessions_, {});
-  // A pinned name's attachment is erased with its session. Session 0 stands for those.
-  if (is_pinned(member.attachment_)) member.closed_session_ids_.insert(0);
+  // Neither a pinned name nor an absorbed mark names the earlier sessions. ID 0 stands for those.
+  if (member.attachment_.first_version != 0) member.closed_session_ids_.insert(0);
   for (const SessionId id : std::views::keys(awaited_sessions)) {
     if (map.find_session(id) == nullptr) member.closed_session_ids_.insert(id);
   }

@@ -47,6 +47,28 @@ bool is_export_allowed(const ClusterMap& map, HostId host_id, const Attachment& 
          });
 }
 
+// Marks with equal keys refuse the same clients, and differ only in their open version.
+auto get_merge_key(const Attachment& mark) {
+  return std::tuple(mark.volume_id, mark.host_id, mark.export_name, mark.is_writable, mark.protocol,
+                    mark.host_deletion_version, mark.cut_version);
+}
+
+// In a full table, a client's reconnection takes the entry of its mark, and has its open version.
+// Returns whether there was a mark.
+bool absorb_mark(MapEditor& editor, Attachment& attachment) {
+  const ClusterMap& map = editor.get_map();
+  if (map.settings.cluster_version < kClusterVersion5) return false;
+  const auto others = std::views::values(*map.attachments);
+  const auto mark = std::ranges::find_if(others, [&](const Attachment& other) {
+    return other.volume_id == attachment.volume_id && is_interrupted(map, other) &&
+           get_merge_key(other) == get_merge_key(attachment);
+  });
+  if (mark == others.end()) return false;
+  attachment.first_version = get_open_version(*mark);
+  editor.erase_attachment((*mark).id);
+  return true;
+}
+
 void add_attachments(MapEditor& editor, const Session& session,
                      std::span<const Attachment> attachments) {
   const ClusterMap& map = editor.get_map();
@@ -61,33 +83,30 @@ void add_attachments(MapEditor& editor, const Session& session,
   for (const Attachment& attachment : attachments) {
     if ((session.host_id != 0 &&
          (open_count >= kMaxHostAttachmentCount || host_count >= 2 * kMaxHostAttachmentCount)) ||
-        map.attachments->size() >= kMaxAttachmentCount ||
         map.attachments->contains(attachment.id) ||
         !is_export_allowed(map, session.host_id, attachment)) {
       continue;
     }
     const auto pin = parse_pinned_name(map, attachment.export_name);
-    editor.put_attachment(
-        {.id = attachment.id,
-         .session_id = session.id,
-         .host_id = session.host_id,
-         .volume_id = attachment.volume_id,
-         .export_name = attachment.export_name,
-         .is_writable = attachment.is_writable,
-         .since_version = map.version,
-         .first_version = pin ? pin->version : 0,
-         .protocol = attachment.protocol,
-         .cut_version = attachment.cut_version,
-         .finished_version = has_write_progress(map) ? attachment.finished_version : 0});
-    ++host_count;
+    Attachment entry{.id = attachment.id,
+                     .session_id = session.id,
+                     .host_id = session.host_id,
+                     .volume_id = attachment.volume_id,
+                     .export_name = attachment.export_name,
+                     .is_writable = attachment.is_writable,
+                     .since_version = map.version,
+                     .first_version = pin ? pin->version : 0,
+                     .protocol = attachment.protocol,
+                     .cut_version = attachment.cut_version,
+                     .finished_version = has_write_progress(map) ? attachment.finished_version : 0};
+    if (map.attachments->size() < kMaxAttachmentCount) {
+      ++host_count;
+    } else if (!absorb_mark(editor, entry)) {
+      continue;
+    }
+    editor.put_attachment(entry);
     ++open_count;
   }
-}
-
-// Marks with equal keys refuse the same clients, and differ only in their open version.
-auto get_merge_key(const Attachment& mark) {
-  return std::tuple(mark.volume_id, mark.host_id, mark.export_name, mark.is_writable, mark.protocol,
-                    mark.host_deletion_version, mark.cut_version);
 }
 
 // Each of `ended` has just been interrupted, and absorbs the older marks with its key.
@@ -307,11 +326,17 @@ Result<void> update_attachments(MapEditor& editor, SessionId session_id,
     attachment.report_version = map.version;
     editor.put_attachment(attachment);
   }
+  std::vector<AttachmentId> interrupted_ids = update.interrupted_ids;
   for (const AttachmentId id : update.closed_ids | std::views::filter(is_own)) {
-    editor.erase_attachment(id);
+    const Attachment& attachment = *map.find_attachment(id);
+    if (attachment.first_version != 0 && !is_pinned(attachment)) {
+      interrupted_ids.push_back(id);  // The mark that it has absorbed may be another client's.
+    } else {
+      editor.erase_attachment(id);
+    }
   }
   std::vector<Attachment> ended;
-  for (const AttachmentId id : update.interrupted_ids | std::views::filter(is_own)) {
+  for (const AttachmentId id : interrupted_ids | std::views::filter(is_own)) {
     ended.emplace_back(*map.find_attachment(id)).is_dropped = true;
     editor.put_attachment(ended.back());
   }

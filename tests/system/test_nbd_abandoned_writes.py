@@ -6,6 +6,8 @@ import socket
 import struct
 from urllib.parse import urlsplit
 
+import pytest
+
 from harness import wait_until
 from harness.disk import Disk
 from host_agent import run_agent
@@ -18,8 +20,8 @@ SO_MAX_PACING_RATE = 47
 BPF_RETURN = 0x06
 
 
-def encode_old_write(length=BLOCK_SIZE):
-    return struct.pack(">IHHQQI", 0x25609513, 0, 1, 1, 0, length) + b"a" * length
+def encode_old_write(length=BLOCK_SIZE, offset=0):
+    return struct.pack(">IHHQQI", 0x25609513, 0, 1, 1, offset, length) + b"a" * length
 
 
 def connect_socket(cluster, export_name="disk"):
@@ -75,18 +77,39 @@ def test_overlapping_write_of_an_unreachable_client_is_dropped(cluster):
             assert disk.read(BLOCK_SIZE) == NEW_BLOCK
 
 
-def test_write_that_a_proxy_delays_replaces_no_later_write(cluster):
+def test_write_of_a_half_closed_socket_replaces_no_later_write(cluster):
     cluster.create_volume("disk", MIB)
-    pinned_name = cluster.run_query("volume", "attach", "disk")["export_name"]
+    disk = open_disk(cluster, "disk", "controller-2")
+    with connect_socket(cluster) as old_client:
+        disk.write(NEW_BLOCK, MIB // 2)
+        # The first write is challenged, and its probe is acknowledged after the later write.
+        old_client.setsockopt(socket.SOL_SOCKET, SO_MAX_PACING_RATE, MIB // 2)
+        old_client.sendall(encode_old_write(MIB // 2, MIB // 2) + encode_old_write(MIB // 4))
+        old_client.shutdown(socket.SHUT_WR)
+        disk.write(NEW_BLOCK)
+        wait_until(lambda: is_detached_from_first_controller(cluster), "the old connection to end")
+    assert disk.read(BLOCK_SIZE) == NEW_BLOCK
+
+
+@pytest.mark.parametrize("is_pinned", [True, pytest.param(False, marks=pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception,
+    reason="a write that is still in the proxy is identical to a new write of a client with "
+           "several connections"))])
+def test_write_that_a_proxy_delays_replaces_no_later_write(cluster, is_pinned):
+    cluster.create_volume("disk", MIB)
+    name = cluster.run_query("volume", "attach", "disk")["export_name"] if is_pinned else "disk"
     old_client, proxy_input = socket.socketpair()
-    with connect_socket(cluster, pinned_name) as proxy_output, proxy_input:
+    with connect_socket(cluster, name) as proxy_output, proxy_input:
         with old_client:
             old_client.sendall(encode_old_write())
-        disk = open_disk(cluster, pinned_name, "controller-2")
+        disk = open_disk(cluster, name, "controller-2")
         disk.write(NEW_BLOCK)
         proxy_output.sendall(proxy_input.recv(len(encode_old_write()), socket.MSG_WAITALL))
         receive_reply(proxy_output)
-    assert disk.read(BLOCK_SIZE) == NEW_BLOCK
+    block = disk.read(BLOCK_SIZE)
+    if block == encode_old_write()[-BLOCK_SIZE:]:
+        pytest.fail("the delayed write has replaced the later one")
+    assert block == NEW_BLOCK
 
 
 def test_open_connections_overwrite_each_other(cluster):

@@ -1,5 +1,6 @@
 """NBD clients that reconnect: to another server, or by a name that has changed."""
 
+import contextlib
 import os
 import socket
 import struct
@@ -28,7 +29,7 @@ def assert_name_reserved(cluster, *arguments):
 
 
 @pytest.mark.parametrize("old_role", ["controller", "agent"])
-def test_write_in_a_paused_servers_socket_replaces_no_later_write(start_cluster, old_role):
+def test_write_in_a_paused_servers_socket_precedes_later_writes(start_cluster, old_role):
     cluster = start_cluster(failure_timeout=LONG_FAILURE_TIMEOUT)
     cluster.create_volume("disk", MIB)
     old_server = "agent" if old_role == "agent" else find_uninvolved_controller(cluster)
@@ -36,11 +37,27 @@ def test_write_in_a_paused_servers_socket_replaces_no_later_write(start_cluster,
     old_disk.write(bytes(BLOCK_SIZE))
     home = cluster.locate_offset("disk", 0)["home"]
     with cluster.pause_node(old_server):
+        old_cookie = old_disk.submit_write(OLD_BLOCK, 0)
+        disk = open_disk(cluster, "disk", home)
+        cookie = disk.submit_write(NEW_BLOCK, 0)
+        assert not disk.poll_request(cookie, 0.5)
+    old_disk.wait_for_request(old_cookie)
+    disk.wait_for_request(cookie)
+    assert disk.read(BLOCK_SIZE) == NEW_BLOCK
+
+
+def test_write_of_a_closed_connection_replaces_none_of_an_open_one(start_cluster):
+    cluster = start_cluster(failure_timeout=LONG_FAILURE_TIMEOUT)
+    cluster.create_volume("disk", MIB)
+    old_disk = open_disk(cluster, "disk")
+    old_disk.write(bytes(BLOCK_SIZE))
+    disk = open_disk(cluster, "disk", "controller-1")
+    disk.write(bytes(BLOCK_SIZE), BLOCK_SIZE)
+    with cluster.pause_node("agent"):
         old_disk.submit_write(OLD_BLOCK, 0)
         # As QEMU and Linux do before they reconnect.
         with socket.socket(fileno=os.dup(old_disk.handle.aio_get_fd())) as old_socket:
             old_socket.shutdown(socket.SHUT_RDWR)
-        disk = open_disk(cluster, "disk", home)
         disk.write(NEW_BLOCK)
     detach_after_last_request(cluster, "disk")
     assert disk.read(BLOCK_SIZE) == NEW_BLOCK
@@ -51,15 +68,14 @@ def test_write_of_an_unaccepted_connection_does_not_outlast_an_eviction(cluster)
     old_server = find_uninvolved_controller(cluster)
     host, port = cluster.get_node(old_server).nbd_uri.removeprefix("nbd://").split(":")
     with cluster.pause_node(old_server):
-        with socket.create_connection((host, port), timeout=60) as old_socket:
-            old_socket.sendall(struct.pack(">I8sII4s", 3, b"IHAVEOPT", 1, 4, b"disk")
-                               + struct.pack(">IHHQQI", 0x25609513, 0, 1, 1, 0, BLOCK_SIZE)
-                               + OLD_BLOCK)
+        old_socket = socket.create_connection((host, port), timeout=60)
+        old_socket.sendall(struct.pack(">I8sII4s", 3, b"IHAVEOPT", 1, 4, b"disk")
+                           + struct.pack(">IHHQQI", 0x25609513, 0, 1, 1, 0, BLOCK_SIZE) + OLD_BLOCK)
         disk = open_disk(cluster, "disk")
         cluster.wait_for_state(old_server, "down")
         disk.write(NEW_BLOCK)
-    # The server accepts its connections in order.
-    open_disk(cluster, "disk", old_server).write(NEW_BLOCK, BLOCK_SIZE)
+    with old_socket, old_socket.makefile("rb") as replies, contextlib.suppress(ConnectionError):
+        replies.read(18 + 10 + 16)  # The greeting, the export, and the write's reply or the end.
     assert disk.read(BLOCK_SIZE) == NEW_BLOCK
 
 

@@ -87,7 +87,10 @@ void run_nbd_scenarios(std::string_view rule, std::initializer_list<NbdSuccessor
         scenario.run_for(kNbdSettlingTime);
         servers.check_block(*client, 'b', block);
       };
+      // As with a successor on another host, which waits for no older connection.
+      missing_rule = "nbd.order_new_connection";
       run_scenario(rule, script, make_slow_write_options());
+      missing_rule = {};
     }
   }
 }
@@ -164,6 +167,8 @@ TEST(NbdWriter, WriteOfAKilledAgentReplacesNoLaterWrite) {
 }
 
 TEST(NbdWriter, WriteThatWasSentWithTheHandshakeReplacesNoLaterWrite) {
+  // As if the write had been in the network at the end of the handshake.
+  missing_rule = "nbd.refuse_early_writes";
   run_scenario("nbd.confirm_handshake", [](Scenario& scenario) {
     NbdServers servers(scenario);
     RawClient& client = servers.open_export(1);
@@ -181,6 +186,7 @@ TEST(NbdWriter, WriteThatWasSentWithTheHandshakeReplacesNoLaterWrite) {
     scenario.run_for(kNbdSettlingTime);
     servers.check_block(client, 'b');
   });
+  missing_rule = {};
 }
 
 TEST(NbdWriter, ReconnectionsBesideMovesAndCrashesLoseNoWrite) {

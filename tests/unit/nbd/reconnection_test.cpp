@@ -1,4 +1,5 @@
 // Clients that continue on another connection or another server.
+#include "base/test_hooks.hpp"
 #include "map/catalog_transitions.hpp"
 #include "unit/nbd/nbd_fixture.hpp"
 
@@ -14,6 +15,7 @@ class ReconnectionTest : public NbdFixture {
     cluster.copy_map(second_store);
     EXPECT_TRUE(second_worker->listen({"second", 1}));
   }
+  void TearDown() override { test_hooks.disabled_rule = {}; }
 
   void make_first_server_a_controller() {
     options.owner_node_name = "controller-3";
@@ -23,7 +25,8 @@ class ReconnectionTest : public NbdFixture {
   }
 
   RawClient& connect_to_second_server() {
-    RawClient& client = clients.emplace_back(world, client_reactor, Endpoint{"second", 1});
+    RawClient& client =
+        clients.emplace_back(world, client_reactor, Endpoint{"second", second_port});
     client.exchange_greeting();
     EXPECT_EQ(client.exchange_go("volume").back().type, kReplyAck);
     return client;
@@ -37,6 +40,36 @@ class ReconnectionTest : public NbdFixture {
     return convert_to_text(cluster.read_bytes(volume_id, 0, 512))[0];
   }
 
+  // Writes 'b' through the second server, resumes the first, and returns the final value.
+  char overwrite_during_pause() {
+    RawClient& client = connect_to_second_server();
+    send_write(client, 'b');
+    world.run_for(2s);
+    server_process.set_paused(false);
+    EXPECT_EQ(client.receive_simple_error(), 0U);
+    world.run_for(10s);
+    return read_first_byte();
+  }
+
+  char overwrite_buffered_write() {
+    RawClient& client = open_export();
+    world.run_for(1s);
+    server_process.set_paused(true);
+    send_write(client, 'a');
+    return overwrite_during_pause();
+  }
+
+  char overwrite_write_of_unaccepted_connection() {
+    make_first_server_a_controller();
+    server_process.set_paused(true);
+    RawClient& client = connect();
+    client.send(encode_text(Uint32(kHandshakeFixedNewstyle)));
+    client.send_option(kOptionExportName, "volume");
+    send_write(client, 'a');
+    return overwrite_during_pause();
+  }
+
+  uint16_t second_port = 1;
   simulation::Process second_process{world, "second"};
   MapStore second_store;
   NbdServer second_server{second_store,
@@ -48,20 +81,114 @@ class ReconnectionTest : public NbdFixture {
       second_server.add_worker(second_process.add_reactor());
 };
 
-TEST_F(ReconnectionTest, PausedServerDelaysNoWriteAndKeepsItsSessions) {
+TEST_F(ReconnectionTest, WriteInAPausedAgentsSocketComesFirst) {
+  EXPECT_EQ(overwrite_buffered_write(), 'b');
+}
+
+TEST_F(ReconnectionTest, WriteInAPausedControllersSocketComesFirst) {
+  make_first_server_a_controller();
+  EXPECT_EQ(overwrite_buffered_write(), 'b');
+}
+
+TEST_F(ReconnectionTest, WriteInAPausedServersSocketWinsWithoutTheRule) {
+  test_hooks.disabled_rule = "nbd.order_new_connection";
+  EXPECT_EQ(overwrite_buffered_write(), 'a');
+}
+
+TEST_F(ReconnectionTest, WriteOfAnUnacceptedConnectionIsDropped) {
+  EXPECT_EQ(overwrite_write_of_unaccepted_connection(), 'b');
+}
+
+TEST_F(ReconnectionTest, WriteOfAnUnacceptedConnectionWinsWithoutTheRule) {
+  test_hooks.disabled_rule = "nbd.refuse_early_writes";
+  EXPECT_EQ(overwrite_write_of_unaccepted_connection(), 'a');
+}
+
+TEST_F(ReconnectionTest, UnresponsiveAgentLosesOnlyTheSessionThatHoldsUpAWrite) {
   RawClient& old_client = open_export();
   world.run_for(1s);
   server_process.set_paused(true);
+  send_write(old_client, 'a');
+  RawClient& client = connect_to_second_server();
   const size_t session_count = cluster.get_map()->sessions->size();
+  world.run_for(3 * options.sibling_server_timeout);
+  EXPECT_EQ(cluster.get_map()->sessions->size(), session_count);
+  send_write(client, 'b');
+  EXPECT_EQ(client.receive_simple_error(), 0U);
+  EXPECT_EQ(cluster.get_map()->sessions->size(), session_count - 1);
+}
+
+TEST_F(ReconnectionTest, OnlyWritesWaitUntilAPausedControllersEvictionHasTakenEffect) {
+  make_first_server_a_controller();
+  open_export();
+  server_process.set_paused(true);
+  RawClient& client = connect_to_second_server();
+  client.send_command(kCommandRead, 0, 512);
+  client.receive(sizeof(SimpleReply) + 512);
+  cluster.ignored_operations = {AdminOperation::kCloseSessions};
+  send_write(client, 'b');
+  world.run_for(options.sibling_server_timeout / 2);
+  cluster.set_node_up(3, false);
+  world.run_for(options.sibling_fence_timeout / 2);
+  EXPECT_EQ(read_first_byte(), 0);
+  cluster.ignored_operations.clear();
+  EXPECT_EQ(client.receive_simple_error(), 0U);
+}
+
+TEST_F(ReconnectionTest, ServerWithoutEtcdClosesNoAgentsSession) {
+  RawClient& agent_client = open_export();
+  server_process.set_paused(true);
+  RawClient& client = connect_to_second_server();
+  cluster.ignored_operations = {AdminOperation::kFetchMap, AdminOperation::kCloseSessions,
+                                AdminOperation::kUpdateAttachments};
+  server_process.set_paused(false);
+  const size_t session_count = cluster.get_map()->sessions->size();
+  send_write(client, 'b');
+  world.run_for(3 * options.sibling_server_timeout);
+  cluster.ignored_operations.clear();
+  EXPECT_EQ(client.receive_simple_error(), 0U);
+  world.run_for(options.sibling_server_timeout);
+  ASSERT_EQ(cluster.get_map()->sessions->size(), session_count);
+  send_write(agent_client, 'a');
+  EXPECT_EQ(agent_client.receive_simple_error(), 0U);
+}
+
+TEST_F(ReconnectionTest, AgentWhoseWriteIsSlowKeepsItsSession) {
+  RawClient& old_client = open_export();
+  cluster.choose_status = fake::hold_request;
+  send_write(old_client, 'a');
   RawClient& client = connect_to_second_server();
   send_write(client, 'b');
-  world.run_for(10ms);
-  EXPECT_EQ(read_first_byte(), 'b');
-  world.run_for(60s);
-  EXPECT_EQ(cluster.get_map()->sessions->size(), session_count);
-  server_process.set_paused(false);
-  send_write(old_client, 'a');
+  world.run_for(3 * options.sibling_server_timeout);
+  EXPECT_EQ(cluster.requests.size(), 1U);
+  cluster.answer_all();
   EXPECT_EQ(old_client.receive_simple_error(), 0U);
+  EXPECT_EQ(client.receive_simple_error(), 0U);
+}
+
+TEST_F(ReconnectionTest, ConnectionsThatWaitForEachOthersServersWriteInTheirOrder) {
+  make_first_server_a_controller();
+  open_export();
+  server_process.set_paused(true);
+  RawClient& older_client = connect_to_second_server();
+  send_write(older_client, 'a');
+  server_process.set_paused(false);
+  RawClient& newer_client = open_export();
+  send_write(newer_client, 'b');
+  world.run_for(1s);
+  EXPECT_EQ(older_client.receive_simple_error(), 0U);
+  EXPECT_EQ(newer_client.receive_simple_error(), 0U);
+  EXPECT_EQ(read_first_byte(), 'b');
+}
+
+TEST_F(ReconnectionTest, SecondAgentOfTheSameNameIsAnotherServer) {
+  MapStore standby_store;
+  NbdServer standby_server(standby_store, options);
+  const auto standby_worker = standby_server.add_worker(second_process.add_reactor());
+  ASSERT_TRUE(standby_worker->listen({"second", 2}));
+  world.run_for(1s);
+  second_port = 2;
+  EXPECT_EQ(overwrite_buffered_write(), 'b');
 }
 
 TEST_F(ReconnectionTest, WriteAfterAnotherServersEvictionNeedsNoDatabase) {

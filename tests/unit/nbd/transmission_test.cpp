@@ -256,11 +256,11 @@ TEST_F(TransmissionTest, OpenConnectionsOverwriteEachOtherAndPassWritesOfOtherRa
   EXPECT_EQ(read_volume(0, 1024), std::string(512, 'c') + std::string(512, 'd'));
 }
 
-TEST_F(TransmissionTest, StalledClientsDelayNoOtherConnection) {
+TEST_F(TransmissionTest, StallsOfSeveralClientsDoNotAddUp) {
   for (int index = 0; index < 4; ++index) open_export().send_command(kCommandWrite, 512, 512, "a");
   RawClient& client = open_export(2);
   client.send_command(kCommandWrite, 0, 512, std::string(512, 'b'));
-  world.run_for(10ms);
+  world.run_for(3500ms);
   EXPECT_EQ(client.get_received_size(), sizeof(SimpleReply));
   // A stalled write that overlaps no later one still completes.
   clients.front().send(std::string(511, 'a'));

@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import re
 import socket
 import struct
 from concurrent.futures import ThreadPoolExecutor
@@ -29,7 +30,8 @@ def assert_write_denied(disk):
 def test_pinned_name_reaches_only_its_volume_and_reserves_no_name(cluster):
     cluster.create_volume("disk", MIB)
     name = get_pinned_name(cluster)
-    assert name.startswith(f"disk~{cluster.run_query('volume', 'show', 'disk')['id']}.")
+    volume_id = cluster.run_query("volume", "show", "disk")["id"]
+    assert re.fullmatch(r"disk\.pin-[0-9a-f]{12}~(\d+)\.\d+", name)[1] == str(volume_id)
     assert get_pinned_name(cluster) != name
     disk = open_disk(cluster, name, "controller-1")
     disk.write(b"a" * BLOCK_SIZE)
@@ -42,7 +44,9 @@ def test_pinned_name_reaches_only_its_volume_and_reserves_no_name(cluster):
     assert open_disk(cluster, "old").read(BLOCK_SIZE) == b"b" * BLOCK_SIZE
     assert open_disk(cluster, "disk").read(BLOCK_SIZE) == bytes(BLOCK_SIZE)
     assert cluster.run_command("volume", "attach", "missing", expected_status=1).stdout == ""
-    for unknown_name in ("disk~99.1", "disk~1.999999999", "disk~", ""):
+    label, numbers = name.split("~")
+    for unknown_name in (f"{label}~99.1", f"{label}~1.999999999", f"disk~{numbers}",
+                         f"disk.pin-{0:012}~{numbers}", "disk~", ""):
         with pytest.raises(nbd.Error, match="no export"):
             open_disk(cluster, unknown_name)
 

@@ -259,6 +259,7 @@ TEST_F(AttachmentTest, FirstWriteSupersedesOnlyOlderConnectionsOfItsPinnedName) 
 }
 
 TEST_F(AttachmentTest, OnlyTheCanonicalFormIsAPinnedName) {
+  commit([](MapEditor& editor) { record_untagged_pin(editor, 1); });
   EXPECT_TRUE(parse_pinned_name(get_map(), "a.b~1.2"));
   for (const char* name :
        {"disk", "disk~", "disk~1", "disk~1.", "~1.2", "disk~1.0", "disk~01.2", "disk~+1.2",
@@ -291,6 +292,24 @@ TEST_F(AttachmentTest, ReadOnlyHostGetsNoWritableAttachment) {
   EXPECT_EQ(apply_update({.opened = {make_attachment(2), make_attachment(3, false)}}), 0);
   EXPECT_FALSE(get_map().attachments->contains(2));
   EXPECT_TRUE(get_map().attachments->contains(3));
+}
+
+TEST_F(AttachmentTest, ReconnectionTakesTheEntryOfItsMarkInAFullTable) {
+  const MapVersion open_version = get_map().find_attachment(1)->since_version;
+  restart_agent();
+  commit([](MapEditor& editor) {
+    for (AttachmentId id = 100; id < 100 + kMaxAttachmentCount - 1; ++id) {
+      editor.put_attachment({.id = id, .volume_id = 2, .export_name = "other", .is_dropped = true});
+    }
+  });
+  EXPECT_EQ(apply_update({.opened = {make_attachment(2), make_attachment(3)}}), 0);
+  ASSERT_TRUE(get_map().attachments->contains(2));
+  EXPECT_EQ(get_map().attachments->size(), kMaxAttachmentCount);
+  EXPECT_EQ(apply_update({.closed_ids = {2}}), 0);
+  const std::vector<const Attachment*> marks = list_attachments(get_map(), 1);
+  ASSERT_EQ(marks.size(), 1U);
+  EXPECT_TRUE(is_interrupted(get_map(), *marks.front()));
+  EXPECT_EQ(get_open_version(*marks.front()), open_version);
 }
 
 TEST_F(AttachmentTest, HostCannotExceedItsLimit) {

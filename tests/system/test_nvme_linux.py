@@ -150,10 +150,13 @@ def test_linux_discovers_all_paths_and_follows_its_grants(start_cluster, scratch
                           f"{DIGEST_OPTIONS}")
         guest.wait_for_paths(3)
         volume_id = cluster.run_query("volume", "show", "disk")["id"]
-        uuid = (f"{subsystem_nqn[-36:-15]}{subsystem_nqn[-4:-2]}-{subsystem_nqn[-2:]}"
-                f"{volume_id:010x}")
+        # A pinned name has the last 48 bits of the same tag.
+        name = cluster.run_query("volume", "attach", "disk")["export_name"]
+        tag = name.split("~")[0][-12:]
+        uuid = f"{tag[:4]}-{tag[4:8]}-8000-80{tag[8:10]}-{tag[10:]}{volume_id:010x}"
         guest.wait_for_output(
-            f"cd {DEVICES} && cat nsid size uuid ro queue/physical_block_size queue/fua",
+            f"cd {DEVICES} && cat nsid size && cut -c 5- uuid && "
+            "cat ro queue/physical_block_size queue/fua",
             [get_namespace_id(cluster, "disk"), "131072", uuid, "0", "4096", "1"])
         controller = guest.run_command("basename $(ls -d /sys/class/nvme/nvme* | head -n 1)")
         assert guest.run_query(f"id-ctrl /dev/{controller}")["subnqn"] == subsystem_nqn

@@ -392,6 +392,21 @@ TEST_F(NvmeGateway, ServesNothingBeforeAuthentication) {
   }
 }
 
+TEST_F(NvmeGateway, OnlyAVolumeFromBeforeVersion5HasTheClusterIdInItsUuid) {
+  MapEditor editor(cluster.get_map());
+  editor.edit_settings().history_id = 12345;
+  editor.edit_settings().upgrade_5_next_volume_id = 101;
+  Host host{.id = 1, .nvme = {"nqn.a", {"::1"}}};
+  for (const uint32_t id : {100, 101}) {
+    editor.put_volume({.id = id, .name = std::to_string(id), .size = kExtentSize});
+    host.grants.push_back({.volume_id = id, .namespace_id = id});
+  }
+  const HostView view = make_host_view(editor.get_map(), {}, {}, host, "::1").value();
+  const uint64_t cluster_id = editor.get_map().settings.cluster_id;
+  EXPECT_EQ(view.namespaces.at(100).uuid_tag, cluster_id);
+  EXPECT_EQ(view.namespaces.at(101).uuid_tag, cluster_id ^ 12345);
+}
+
 TEST_F(NvmeGateway, ListsEightControllersAcrossFailureDomainsInEachHostsOwnOrder) {
   MapEditor editor(cluster.get_map());
   for (NodeId id = 1; id <= 20; ++id) {

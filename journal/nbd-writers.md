@@ -53,6 +53,8 @@ conflict buckets. Beside a writer of other blocks, it used up its probes in 0.08
 
 ## What it gives up
 
+Release 0.5.0 [restored both](nbd-order-through-the-map.md).
+
 - A closed connection's write can take effect after the new connection's write of another block. P3 allows it. An [earlier decision](nbd-needless-waits.md) had kept that order,
   at the price of the waits above.
 - A client that leaves its old socket open is no longer ordered by what the server's machine had received. That was only a part of an

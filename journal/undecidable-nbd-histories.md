@@ -37,8 +37,8 @@ acknowledges everything.
 A probe reaches only the proxy's machine, and NBD has no message that a client must answer. The same holds without a proxy
 for a client that gives up a request and leaves its socket open.
 
-Release 0.3.0 decided a part of history 1: a new connection waited for the writes that the older connections' machines had already received.
-That cannot cover a write that is still in the proxy or in the network, and it made each new connection wait for every server and every slow client of its volume.
+A write that the server's machine had received when the second connection opened is not part of this case: the new connection [waits for it](nbd-order-through-the-map.md).
+Release 0.4.0 lacked that wait. No wait can cover a write that is still in the proxy or in the network.
 
 **Choice.** History 2 is what NBD's multi-connection flag promises, so a plain export name executes A. A pinned name gives up that flag: it has one
 writing connection, so history 2 cannot occur, and A is refused. A proxy that passes on the end of its client's stream before the write is challenged is covered with either name.

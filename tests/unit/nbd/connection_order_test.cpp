@@ -1,4 +1,6 @@
 // The writes of a new connection, and those that its older siblings' machines had received.
+#include <gtest/gtest-spi.h>
+
 #include "base/test_hooks.hpp"
 #include "unit/nbd/nbd_fixture.hpp"
 
@@ -117,6 +119,17 @@ TEST_F(ConnectionOrderTest, WaitForTheClusterIsNoStallOfTheClient) {
   };
   cluster.answer_all();
   EXPECT_EQ(new_client.receive_simple_error(), 0U);
+}
+
+// Expected to fail: only the opening of a connection waits for its siblings.
+TEST_F(ConnectionOrderTest, SubmittedWriteOfAnOpenConnectionPrecedesThatOfAnotherOpenOne) {
+  RawClient& first = open_export(1);
+  RawClient& second = open_export(2);
+  start_held_write(first, 0);
+  send_write(second, 0, 'b');
+  cluster.answer_all();
+  world.run_for(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_first_byte(0), 'b'), "read_first_byte(0)");
 }
 
 TEST_F(ConnectionOrderTest, NewConnectionReadsWhileItsWritesWait) {

@@ -100,6 +100,7 @@ def test_an_import_replaces_no_data(cluster, run_script, scratch_directory):
     cluster.create_volume("disk", MIB)
     cluster.run_command("host", "grant", "backup-server", "disk")
     recipe = find_code_block("attaching-hosts.md", "image.qcow2")
+    recipe = recipe.replace("sudo ", "").replace(" --config /etc/symblock/host.toml", "")
     run_script(recipe)
     assert_contents(cluster, "disk", data)
     data = overwrite_volume(cluster, "disk")

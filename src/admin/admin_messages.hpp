@@ -11,6 +11,7 @@
 #include "admin/etcd_member_status.hpp"
 #include "balancer/load_messages.hpp"
 #include "base/types.hpp"
+#include "block/routing.hpp"
 #include "map/attachments.hpp"
 #include "map/audit_entry.hpp"
 #include "map/cluster_map.hpp"
@@ -268,6 +269,7 @@ struct NodeMetrics {
   MapVersion cut_map_version = 0;
   MapVersion destaged_map_version = 0;
   MapVersion flushed_map_version = 0;
+  std::vector<BlockAddress> damaged_extents;  // As in ShardMetrics.
 };
 
 // The body of kAdminReply.

@@ -127,6 +127,12 @@ NodeMetrics MetricsCollector::read_counters() const {
 NodeMetrics MetricsCollector::read_metrics() const {
   NodeMetrics metrics = read_counters();
   if (balancer_source_) metrics.balancer = balancer_source_();
+  for (const ShardMetrics& shard : context_.metrics) {
+    const std::scoped_lock lock(shard.damage_mutex);
+    const size_t free_count = kMaxDamagedExtentCount - metrics.damaged_extents.size();
+    std::ranges::copy(shard.damaged_extents | std::views::take(free_count),
+                      std::back_inserter(metrics.damaged_extents));
+  }
   return metrics;
 }
 

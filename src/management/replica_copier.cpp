@@ -12,7 +12,7 @@ constexpr size_t kBatchRangeCount = size_t{1} << 20;
 constexpr Duration kProgressInterval = std::chrono::seconds(10);
 constexpr Duration kStallTimeout = std::chrono::seconds(60);
 
-// The arguments and the result are ascending and not adjacent.
+// The arguments and the result are ascending. The result has no adjacent ranges.
 std::vector<ByteRange> unite_ranges(const std::vector<ByteRange>& first,
                                     const std::vector<ByteRange>& second) {
   std::vector<ByteRange> merged;
@@ -24,6 +24,15 @@ std::vector<ByteRange> unite_ranges(const std::vector<ByteRange>& first,
       ranges.push_back({offset, 0});
     }
     ranges.back().length = std::max(ranges.back().length, offset + length - ranges.back().offset);
+  }
+  return ranges;
+}
+
+std::vector<ByteRange> list_damaged_ranges(const ReplicaCopy& copy) {
+  std::vector<ByteRange> ranges;
+  for (const uint64_t offset : copy.damaged_offsets) {
+    if (offset >= copy.target.size) break;
+    ranges.push_back({offset, std::min<uint64_t>(kExtentSize, copy.target.size - offset)});
   }
   return ranges;
 }
@@ -92,6 +101,9 @@ bool ReplicaCopier::add_job(const ReplicaCopy& copy, RangeScan& source_scan,
   has_target_changes_ |= !target_ranges.empty();
   CopyJob job{copy.source, copy.target,
               unite_ranges(source_scan.take_ranges(end_offset), target_ranges)};
+  if (end_offset >= copy.source.size) {
+    job.ranges = unite_ranges(job.ranges, list_damaged_ranges(copy));
+  }
   job.source.base_cut_version = job.target.base_cut_version = job.target.cut_version = 0;
   range_count_ += job.ranges.size();
   for (const ByteRange& range : job.ranges) listed_bytes_ += range.length;

@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <optional>
+#include <set>
 #include <span>
 
 #include "client/range_copier.hpp"
@@ -15,6 +16,8 @@ struct ReplicaCopy {
   std::string volume_name;
   VolumeHandle source;  // The data that the replica is to have.
   VolumeHandle target;  // The data that it has.
+  // Of the target's extents that have an unrepairable block. They are copied even if unchanged.
+  std::set<uint64_t> damaged_offsets;
 };
 
 class ReplicaCopier {

@@ -120,51 +120,64 @@ class ReplicationPlanner {
     }
   }
 
-  void refuse_without_acceptance(const VolumePair& pair, std::string_view cause) const {
-    if (!replication_.accept_data_loss) {
-      throw GuardError(
-          {"--accept-data-loss"},
-          "target volume '{}' {}; to overwrite it anyway, add --once --accept-data-loss",
-          pair.target->name, cause);
+  // `conflict` tells why the target may have writes that the source lacks, or is empty. Each guard
+  // needs its own option, and one refusal names all that are missing.
+  void enforce_guards(const VolumePair& pair, const std::string& conflict,
+                      bool has_source_loss) const {
+    std::vector<std::string> causes;
+    std::vector<std::string> options;
+    if (!conflict.empty() && !replication_.accept_data_loss) {
+      causes.push_back(conflict);
+      options.emplace_back("--accept-data-loss");
+    }
+    const bool refuses_loss = has_source_loss && !replication_.zeroes_lost_data;
+    if (refuses_loss) {
+      causes.emplace_back("may have data that the source's pool has lost");
+      options.emplace_back("--zero-lost-data");
+    }
+    if (!options.empty()) {
+      throw GuardError(options, "target volume '{}' {}; {}to overwrite it anyway, add --once {}",
+                       pair.target->name, fmt::join(causes, ", and "),
+                       refuses_loss ? "fail over to it or, " : "", fmt::join(options, " "));
     }
     // The option applies to the names that the operator knows from the schedule. A source that was
     // restored from an older copy reuses volume IDs, so the two volumes may be unrelated.
-    if (pair.target->name == pair.source->name) return;
+    if (conflict.empty() || pair.target->name == pair.source->name) return;
     throw CommandError(EEXIST,
                        "target volume '{0}' has the origin of source volume '{1}', but {2}; to "
                        "overwrite it anyway, rename it to '{1}'",
-                       pair.target->name, pair.source->name, cause);
+                       pair.target->name, pair.source->name, conflict);
   }
 
   void choose_base(VolumePair& pair) {
     const Volume& target = *pair.target;
-    if (!target.is_replica) {
-      refuse_without_acceptance(pair, "is not a replica, so hosts may have written it");
-    }
+    std::string conflict = target.is_replica ? "" : "is not a replica, so hosts may have written it";
     const auto& sources = source_snapshots_[pair.source->id];
+    const Snapshot* source_base = nullptr;
+    const Snapshot* target_base = nullptr;
     for (const Snapshot* candidate : target_snapshots_[target.id]) {
       const auto source = std::ranges::find_if(
           sources, [&](const Snapshot* snapshot) { return are_copies(*snapshot, *candidate); });
-      if (source == sources.end()) {
-        if (target.is_replica && candidate->cut_version == target.rollback_cut_version) {
-          refuse_without_acceptance(
-              pair, fmt::format("has the snapshot '{}', which the source lacks", candidate->name));
-        }
-        continue;
+      if (source != sources.end()) {
+        source_base = *source;
+        target_base = candidate;
+        break;
       }
-      // A diff does not list the blocks that a pool has lost.
-      if (has_pool_loss_since(source_map_, *pair.source, (*source)->cut_version)) {
-        if (replication_.zeroes_lost_data) return;
-        throw GuardError({"--zero-lost-data"},
-                         "target volume '{}' may have data that the source's pool has lost; fail "
-                         "over to it or, to overwrite it, add --once --zero-lost-data",
-                         target.name);
+      if (target.is_replica && candidate->cut_version == target.rollback_cut_version) {
+        conflict = fmt::format("has the snapshot '{}', which the source lacks", candidate->name);
       }
-      if (!has_pool_loss_since(target_map_, target, candidate->cut_version)) {
-        pair.source_base = *source;
-        pair.target_base = candidate;
-      }
-      return;
+    }
+    // Without a common snapshot, any loss may be newer than the target's data.
+    const bool has_source_loss =
+        (source_base != nullptr || !conflict.empty()) &&
+        has_pool_loss_since(source_map_, *pair.source,
+                            source_base != nullptr ? source_base->cut_version : 1);
+    enforce_guards(pair, conflict, has_source_loss);
+    // A diff does not list the blocks that a pool has lost.
+    if (source_base != nullptr && !has_source_loss &&
+        !has_pool_loss_since(target_map_, target, target_base->cut_version)) {
+      pair.source_base = source_base;
+      pair.target_base = target_base;
     }
   }
 

@@ -2,6 +2,7 @@
 
 #include "admin/snapshot_client.hpp"
 #include "base/wall_clock.hpp"
+#include "management/cluster_status.hpp"
 #include "management/detachment_check.hpp"
 #include "management/replica_copier.hpp"
 #include "management/volume_allocation.hpp"
@@ -34,6 +35,7 @@ class ReplicationRound {
       update_plan();
       hold_snapshots();
     }
+    copy_write_through_policies();
     try {
       write_replicas();
     } catch (const CommandError&) {
@@ -138,6 +140,20 @@ class ReplicationRound {
     }
   }
 
+  // A replica never becomes less durable, because the target's operator may have chosen its policy.
+  void copy_write_through_policies() {
+    AdminRequest request{.operation = AdminOperation::kSetVolumePolicy,
+                         .policy = WritePolicy::kWriteThrough};
+    for (const VolumePair& pair : plan_.pairs) {
+      if (pair.target != nullptr && pair.source->policy == request.policy &&
+          pair.target->policy != request.policy) {
+        request.names.push_back(pair.target->name);
+        request.ids.push_back(pair.target->id);
+      }
+    }
+    if (!request.ids.empty()) require_success(target_.send_request(request, kCutRequestTimeout));
+  }
+
   void write_replicas() {
     std::vector<VolumeSnapshot> sources;
     for (const VolumePair& pair : plan_.pairs) {
@@ -198,6 +214,12 @@ class ReplicationRound {
   }
 
   [[nodiscard]] std::vector<ReplicaCopy> list_copies() const {
+    std::map<VolumeId, std::set<uint64_t>> damaged_offsets;
+    for (const NodeMetrics& node : require_success(fetch_status(target_)).metrics) {
+      for (const BlockAddress& extent : node.damaged_extents) {
+        damaged_offsets[extent.volume_id].insert(extent.block_index * kBlockSize);
+      }
+    }
     std::vector<ReplicaCopy> copies;
     for (size_t index = 0; index < written_pairs_.size(); ++index) {
       const VolumePair& pair = written_pairs_[index];
@@ -213,7 +235,7 @@ class ReplicationRound {
       copies.push_back(
           {pair.source->name,
            make_handle({pair.source, plan_.snapshot}, pair.source_base, plan_.source_map->version),
-           make_handle(present_snapshots_[index], pair.target_base, round_version_)});
+           make_handle(present_snapshots_[index], pair.target_base, round_version_), damaged_offsets[pair.target->id]});
     }
     return copies;
   }

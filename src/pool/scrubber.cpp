@@ -71,6 +71,19 @@ void Scrubber::store_state() {
   const bool has_damage = has_inherited_damage_ || !context_.unrepairable_extents.empty();
   if (has_damage) stored.is_running = kScrubFindsDamage;
   context_.metrics.pool_damaged_shard_count = has_damage ? 1 : 0;
+  publish_damaged_extents();
+}
+
+// It never waits: during a read, the next tick publishes them.
+void Scrubber::publish_damaged_extents() const {
+  const std::unique_lock lock(context_.metrics.damage_mutex, std::try_to_lock);
+  if (!lock) return;
+  std::vector<BlockAddress>& extents = context_.metrics.damaged_extents;
+  extents.clear();
+  for (const ExtentId& id : context_.unrepairable_extents) {
+    if (extents.size() == kMaxDamagedExtentCount) break;
+    extents.push_back(id.key.get_address(0));
+  }
 }
 
 Task<> Scrubber::run_scrub() {

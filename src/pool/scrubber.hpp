@@ -26,6 +26,7 @@ class Scrubber {
   };
 
   void store_state();
+  void publish_damaged_extents() const;
   Task<> run_scrub();
   // Continues at state_.address.
   Task<> scrub_replica(const Replica& replica);

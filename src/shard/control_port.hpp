@@ -12,6 +12,7 @@
 #include "base/request_metrics.hpp"
 #include "base/types.hpp"
 #include "base/wait_indicator.hpp"
+#include "block/routing.hpp"
 #include "map/map_editor.hpp"
 #include "map/mark_transitions.hpp"
 #include "map/slice_report.hpp"
@@ -33,6 +34,8 @@ struct alignas(uint64_t) DestageCompletion {
   friend bool operator==(const DestageCompletion&, const DestageCompletion&) = default;
 };
 
+inline constexpr size_t kMaxDamagedExtentCount = 1024;  // Of one shard, and of one node.
+
 // Written by one shard and read by the control loop.
 struct ShardMetrics : ShardCounters<Counter> {
   Counter progress_count;   // Advances at least every 50 ms while the shard's event loop runs.
@@ -46,6 +49,9 @@ struct ShardMetrics : ShardCounters<Counter> {
   mutable std::atomic<uint64_t> max_acknowledged_sequence{UINT64_MAX};
   std::atomic<uint64_t> awaited_sequence{0};  // The highest that it has compared with that limit.
   StoredBlockCounts stored_blocks;
+  // The first blocks of up to kMaxDamagedExtentCount extents that have an unrepairable block.
+  std::vector<BlockAddress> damaged_extents;
+  mutable std::mutex damage_mutex;
 
   // Controller shards.
   // Every session closed up to this version is refused, and none has an unfinished write here that

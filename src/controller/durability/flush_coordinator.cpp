@@ -281,8 +281,10 @@ void FlushCoordinator::handle_tick() {
 }
 
 bool FlushCoordinator::is_battery_backed(const FlushRequest& request) const {
-  const auto* volume = context_.router.find_volume(request.volume_id);
-  return volume != nullptr && volume->policy == WritePolicy::kBatteryBacked;
+  const Volume* volume = context_.get_map().find_live_volume(request.volume_id);
+  // A rollback reopens its volume after a flush, and a later loss of caches must not undo it.
+  return volume != nullptr && volume->policy == WritePolicy::kBatteryBacked &&
+         (volume->rollback_version == 0 || !is_rule_enabled("closed_volume_flush_destages"));
 }
 
 IoStatus FlushCoordinator::check_access(const FlushRequest& request) const {

@@ -56,5 +56,19 @@ TEST(VolumeRollback, WriteThatArrivesAfterTheRollbackFails) {
   });
 }
 
+TEST(VolumeRollback, BatteryBackedVolumeIsDestagedBeforeItReopens) {
+  run_scenario("closed_volume_flush_destages", [](Scenario& scenario) {
+    scenario.use_new_volume(WritePolicy::kBatteryBacked);
+    const SnapshotHandle snapshot = create_durable_snapshot(scenario);
+    scenario.write(0);
+    const SimulatedRollback rollback(scenario, scenario.get_host(1), {snapshot});
+    wait_for_success(scenario, rollback);
+    scenario.run_for(kShortDelay);
+    Scenario::require(scenario.get_home().get_metrics().front().dirty_bytes == 0, "the restored block is not dirty");
+    scenario.refresh_host_maps();
+    scenario.finish_scenario();
+  });
+}
+
 }  // namespace
 }  // namespace symblock::simulation

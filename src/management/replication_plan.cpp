@@ -151,7 +151,8 @@ class ReplicationPlanner {
 
   void choose_base(VolumePair& pair) {
     const Volume& target = *pair.target;
-    std::string conflict = target.is_replica ? "" : "is not a replica, so hosts may have written it";
+    std::string conflict =
+        target.is_replica ? "" : "is not a replica, so hosts may have written it";
     const auto& sources = source_snapshots_[pair.source->id];
     const Snapshot* source_base = nullptr;
     const Snapshot* target_base = nullptr;

@@ -235,7 +235,8 @@ class ReplicationRound {
       copies.push_back(
           {pair.source->name,
            make_handle({pair.source, plan_.snapshot}, pair.source_base, plan_.source_map->version),
-           make_handle(present_snapshots_[index], pair.target_base, round_version_), damaged_offsets[pair.target->id]});
+           make_handle(present_snapshots_[index], pair.target_base, round_version_),
+           damaged_offsets[pair.target->id]});
     }
     return copies;
   }

@@ -42,6 +42,8 @@ class Device {
   // failure, only the destructor and the const functions may run.
   Result<bool> handle_message(Message& message, const AttachedVolume::Status& volume,
                               bool is_volume_open);
+  // That of the volume when it was opened. A guest continues only with the one that it had.
+  void set_recovery_version(MapVersion version) { recovery_version_ = version; }
   // Tells the front end if it may not know this size. Call it only while no message is expected.
   void announce_size(uint64_t volume_size);
 
@@ -61,6 +63,7 @@ class Device {
 
  private:
   [[nodiscard]] bool has_feature(int bit) const { return (features_ & make_feature(bit)) != 0; }
+  [[nodiscard]] uint32_t compute_disk_tag() const;
   Result<DeviceQueue*> get_queue(uint32_t index);
 
   // These handle the messages that have no reply of their own.
@@ -83,6 +86,7 @@ class Device {
   const MessageSocket& socket_;
   const DescriptorWatcher& watcher_;
   const Reactor::Task handle_kick_;
+  MapVersion recovery_version_ = 0;
   uint64_t features_ = 0;
   uint64_t protocol_features_ = 0;
   GuestMemory memory_;

@@ -16,10 +16,12 @@ bool is_write_or_trim(RequestType type) {
 
 }  // namespace
 
-QueueExecutor::QueueExecutor(Reactor& reactor, Device& device, AttachedVolume& volume,
-                             bool is_read_only, RequestPool& pool, Reactor::Task schedule)
+QueueExecutor::QueueExecutor(Reactor& reactor, Device& device, ClusterAccess& cluster,
+                             AttachedVolume& volume, bool is_read_only, RequestPool& pool,
+                             Reactor::Task schedule)
     : reactor_(reactor),
       device_(&device),
+      cluster_(cluster),
       volume_(volume),
       is_read_only_(is_read_only),
       pool_(pool),
@@ -82,6 +84,7 @@ bool QueueExecutor::start_request(DeviceQueue& queue) {
                  get_value_bytes(serial).first(size), *command.status);
     return true;
   }
+  if (!is_size_known(command)) return false;
   if (is_write_or_trim(command.type) && !admit_write(queue)) return false;
   pool_.set_rate_limit_state(account_, volume_.get_rate_limit_state());
   // The size also accounts for the copy of the segments.
@@ -111,6 +114,22 @@ bool QueueExecutor::start_request(DeviceQueue& queue) {
   if (const Result<void> submission = volume_.submit(*request); !submission) {
     finish_request(*request, submission.error().code);
   }
+  return true;
+}
+
+// The guest may have learned of a resize on another host, before it migrated.
+bool QueueExecutor::is_size_known(const BlockCommand& command) {
+  const auto is_in_range = [&] {
+    return command.offset <= known_size_ && command.length <= known_size_ - command.offset;
+  };
+  if (is_in_range()) return true;
+  known_size_ = volume_.get_status().size;
+  // The size of a deleted volume is 0.
+  if (!is_in_range() && known_size_ != 0) {
+    if (size_fetch_number_ == 0) size_fetch_number_ = cluster_.request_fetch();
+    if (!cluster_.is_fetch_finished(size_fetch_number_)) return false;
+  }
+  size_fetch_number_ = 0;
   return true;
 }
 

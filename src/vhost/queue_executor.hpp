@@ -22,12 +22,12 @@ class QueueExecutor final : private AttachedVolume::Handler {
   enum class Step : uint8_t {
     kIdle,      // Until the next kick or call of `schedule`.
     kContinue,  // It has stopped to let other connections run.
-    kBlocked,   // By memory, or by the record of the first write. Call again after each batch.
+    kBlocked,   // By memory, or by the map. Call again after each batch.
   };
 
   // `volume` is open. `schedule` runs when there are completions to publish, or challenges.
-  QueueExecutor(Reactor& reactor, Device& device, AttachedVolume& volume, bool is_read_only,
-                RequestPool& pool, Reactor::Task schedule);
+  QueueExecutor(Reactor& reactor, Device& device, ClusterAccess& cluster, AttachedVolume& volume,
+                bool is_read_only, RequestPool& pool, Reactor::Task schedule);
   // Requires that no request is unfinished, or that the client has been destroyed.
   ~QueueExecutor() override;
 
@@ -42,6 +42,8 @@ class QueueExecutor final : private AttachedVolume::Handler {
   Step start_requests(DeviceQueue& queue, uint32_t& remaining_count);
   // Of chain_. Returns false if it has not taken the request.
   bool start_request(DeviceQueue& queue);
+  // Returns false while a map fetch may still show that the range of `command` exists.
+  bool is_size_known(const BlockCommand& command);
   // Returns whether the write or trim in chain_ may start now.
   bool admit_write(const DeviceQueue& queue);
   void return_chain(DeviceQueue& queue, uint16_t head, std::span<const Segment> segments,
@@ -53,6 +55,7 @@ class QueueExecutor final : private AttachedVolume::Handler {
 
   const Reactor& reactor_;
   Device* device_;  // Null once released.
+  ClusterAccess& cluster_;
   AttachedVolume& volume_;
   const bool is_read_only_;
   RequestPool& pool_;
@@ -60,7 +63,9 @@ class QueueExecutor final : private AttachedVolume::Handler {
   const Reactor::Task schedule_;
   boost::intrusive::list<GuestRequest, boost::intrusive::constant_time_size<false>> requests_;
   DescriptorChain chain_;
-  size_t first_queue_index_ = 0;  // Of the next pass.
+  uint64_t known_size_ = 0;
+  uint64_t size_fetch_number_ = 0;  // For a request beyond known_size_, or 0.
+  size_t first_queue_index_ = 0;    // Of the next pass.
 };
 
 }  // namespace symblock::vhost

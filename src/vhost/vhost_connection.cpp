@@ -86,8 +86,8 @@ Result<void> VhostConnection::open_volume() {
     if (opener_.get_refusal().empty()) context_.defer_connection(*this);
     return {};
   }
-  executor_.emplace(context_.reactor, transport_->device, *volume_, !opener_.is_writable(),
-                    context_.pool, [this] { schedule(); });
+  executor_.emplace(context_.reactor, transport_->device, context_.cluster, *volume_,
+                    !opener_.is_writable(), context_.pool, [this] { schedule(); });
   return probe_front_end();  // For the writer's first evidence.
 }
 
@@ -114,6 +114,7 @@ Result<void> VhostConnection::handle_messages() {
       if (!message) return {};
       message_time_ = context_.reactor.get_time();
     }
+    transport_->device.set_recovery_version(opener_.get_recovery_version());
     const Result<bool> is_handled = is_message_blocked().and_then([&](bool is_blocked) {
       return is_blocked ? false
                         : transport_->device.handle_message(*message, opener_.get_status(),

@@ -21,9 +21,16 @@ constexpr size_t kRingFlagsOffset = 0;
 // QEMU's dirty log may be the only record of a published request's result. That log ends with the
 // connection, so a migration's destination that sees this flag may lack those results.
 constexpr uint16_t kLoggedResultsFlag = 1 << 15;
+// Set by a stop, which stores the disk's tag as the length of the next used element. That element
+// is free, or has a length that no block driver needs.
+constexpr uint16_t kDiskTagFlag = 1 << 14;
+
+size_t get_length_offset(uint16_t used_index, uint16_t queue_size) {
+  return get_used_entry_offset(used_index & (queue_size - 1)) + offsetof(vring_used_elem, len);
+}
 
 size_t get_last_length_offset(uint16_t queue_size) {
-  return get_used_entry_offset(queue_size - 1) + offsetof(vring_used_elem, len);
+  return get_length_offset(queue_size - 1, queue_size);
 }
 
 }  // namespace
@@ -52,10 +59,17 @@ Result<void> Virtqueue::map_rings(const RingAddresses& addresses) {
 
 // Requests are taken in the ring's order, and each is either published or has an entry. So their
 // sum is the available index, which the front end cannot know after a crash.
-Result<void> Virtqueue::recover_state(uint16_t base_index) {
+Result<void> Virtqueue::recover_state(uint16_t base_index, uint32_t disk_tag) {
   used_index_ = load_ring_field(used_ring_, kRingIndexOffset);
   available_index_ = base_index;
-  has_logged_results_ = (load_ring_field(used_ring_, kRingFlagsOffset) & kLoggedResultsFlag) != 0;
+  const uint16_t flags = load_ring_field(used_ring_, kRingFlagsOffset);
+  if ((flags & kDiskTagFlag) != 0 && !is_known_ring() &&
+      load_value<uint32_t>(used_ring_ + get_length_offset(used_index_, size_)) != disk_tag) {
+    return make_error(EIO,
+                      "the guest was saved or migrated with another volume, or with this one "
+                      "before its rollback, undeletion or accepted loss; restart the guest");
+  }
+  has_logged_results_ = (flags & kLoggedResultsFlag) != 0;
   if (has_logged_results_ && !is_known_ring() && is_rule_enabled("vhost.refuse_lost_results")) {
     return make_error(EIO,
                       "the source's agent has ended during the guest's migration, so the guest's "
@@ -121,10 +135,13 @@ void Virtqueue::begin_stop() {
 }
 
 // QEMU reads the log after a stop, but only if it has sent one on this connection.
-void Virtqueue::finish_stop() {
+void Virtqueue::finish_stop(uint32_t disk_tag) {
   if (has_logged_results_ && memory_.is_awaiting_log()) return;
   if (load_ring_field(available_ring_, kRingIndexOffset) != used_index_) return;
-  store_used_field(kRingFlagsOffset, VRING_USED_F_NO_NOTIFY);
+  const size_t tag_offset = get_length_offset(used_index_, size_);
+  store_value(used_ring_ + tag_offset, disk_tag);
+  log_used_write(tag_offset, sizeof disk_tag);
+  store_used_field(kRingFlagsOffset, VRING_USED_F_NO_NOTIFY | kDiskTagFlag);
 }
 
 std::optional<uint16_t> Virtqueue::find_next_head() {

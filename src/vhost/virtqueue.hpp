@@ -35,14 +35,16 @@ class Virtqueue {
   Result<void> map_rings(const RingAddresses& addresses);
   // Finds the requests that an earlier connection has left unfinished. Without in-flight entries,
   // it continues at `base_index` of the available ring. Fails if they are another server's, or if
-  // a migration has lost the results of finished ones.
-  Result<void> recover_state(uint16_t base_index);
+  // a migration has lost the results of finished ones, or if the guest comes from a front end that
+  // has stopped the ring with another `disk_tag`.
+  Result<void> recover_state(uint16_t base_index, uint32_t disk_tag);
   // The recovered and the available requests count as inherited until they are published.
   void mark_requests_as_inherited();
   // From the first call on, only the requests that are available by then remain to be taken.
   void begin_stop();
   // Lets a migration's destination continue, if the ring is empty. The last call.
-  void finish_stop();
+  // `disk_tag` is not 0.
+  void finish_stop(uint32_t disk_tag);
 
   // Call it as early as possible before read_next_chain.
   void prefetch_available_ring() const { __builtin_prefetch(available_ring_); }

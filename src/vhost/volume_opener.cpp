@@ -50,6 +50,7 @@ Result<void> VolumeOpener::start_attachment(const ClusterMap& map) {
                               .since_version = map.version};
   return check_attachment(map, attachment).map([&](MapVersion /*open_version*/) {
     if (cluster_.get_session() == nullptr) return;
+    recovery_version_ = volume.recovery_version;
     volume_.emplace(cluster_, metrics_,
                     AttachedVolume::Target{.export_name = target_.export_name,
                                            .volume = {volume.id, volume.size, map.version},
@@ -65,6 +66,13 @@ void VolumeOpener::record_refusal(const Error& error) {
 void VolumeOpener::close(AttachedVolume::CloseReason reason) {
   if (volume_) volume_->close(reason);
   volume_.reset();
+}
+
+MapVersion VolumeOpener::get_recovery_version() const {
+  if (volume_) return recovery_version_;
+  const MapPointer map = store_.get_map();
+  const Volume* volume = map != nullptr ? map->find_volume(target_.volume_id) : nullptr;
+  return volume != nullptr ? volume->recovery_version : 0;
 }
 
 AttachedVolume::Status VolumeOpener::get_status() const {

@@ -37,6 +37,8 @@ class VolumeOpener {
   [[nodiscard]] const std::string& get_refusal() const { return refusal_; }
   // Before the volume is open, it is a forecast from the newest known map.
   [[nodiscard]] AttachedVolume::Status get_status() const;
+  // Volume::recovery_version when it was attached, or before that in the newest known map.
+  [[nodiscard]] MapVersion get_recovery_version() const;
   [[nodiscard]] bool is_writable() const { return is_writable_; }
   // Whether it must be destroyed when the current session closes.
   [[nodiscard]] bool is_bound_to_session() const { return volume_.has_value(); }
@@ -50,6 +52,7 @@ class VolumeOpener {
   MapStore& store_;
   RequestMetrics& metrics_;
   const SocketTarget target_;
+  MapVersion recovery_version_ = 0;
   const uint64_t fetch_number_;
   std::optional<AttachedVolume> volume_;
   bool is_writable_ = false;

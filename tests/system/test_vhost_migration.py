@@ -95,3 +95,45 @@ def test_guest_never_reaches_the_same_volume_id_of_a_new_cluster(cluster, direct
         guest.start_queue()
     wait_until(lambda: "created again or restored" in read_log(cluster), "the refusal")
     assert read_first_block(cluster) == bytes(BLOCK_SIZE)
+
+
+def roll_back_disk(cluster):
+    cluster.run_command("snapshot", "create", "disk@first")
+    cluster.run_command("volume", "rollback", "disk@first", "--accept-data-loss", "--detach")
+
+
+def replace_disk(cluster):
+    cluster.run_command("volume", "rename", "disk", "renamed")
+    cluster.create_volume("disk", MIB)
+
+
+@pytest.mark.parametrize("change_volume, is_saved_first",
+                         [(roll_back_disk, True), (roll_back_disk, False), (replace_disk, True)])
+def test_saved_guest_continues_only_with_its_data(cluster, directory, change_volume,
+                                                  is_saved_first):
+    source = FrontEnd(directory, "disk").start_queue()
+    assert source.execute(vhost.WRITE, 0, bytes(BLOCK_SIZE)) == vhost.STATUS_OK
+    if is_saved_first:
+        source.stop_and_close()
+    change_volume(cluster)
+    if not is_saved_first:
+        source.stop_and_close()
+    cluster.create_volume("marker", MIB)
+    vhost.wait_for_socket(directory, "marker")
+    restored = migrate_guest(source, directory)
+    restored.add_request(vhost.WRITE, 0, NEW_BLOCK)
+    with pytest.raises(ConnectionError):
+        restored.start_queue()
+    wait_until(lambda: "was saved or migrated with" in read_log(cluster), "the refusal")
+    assert read_first_block(cluster) == bytes(BLOCK_SIZE)
+
+
+def test_request_beyond_the_agents_size_waits_for_the_map(cluster, directory):
+    guest = FrontEnd(directory, "disk").start_queue()
+    guest.read(0, BLOCK_SIZE)
+    for index in range(1, 4):
+        with cluster.pause_node("agent"):
+            cluster.run_command("volume", "resize", "disk", "--size", (index + 1) * MIB)
+            head = guest.add_request(vhost.READ, index * MIB, read_size=BLOCK_SIZE)
+            guest.send_kick()
+        assert guest.wait_for_status(head) == vhost.STATUS_OK

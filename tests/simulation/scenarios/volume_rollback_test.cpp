@@ -64,7 +64,8 @@ TEST(VolumeRollback, BatteryBackedVolumeIsDestagedBeforeItReopens) {
     const SimulatedRollback rollback(scenario, scenario.get_host(1), {snapshot});
     wait_for_success(scenario, rollback);
     scenario.run_for(kShortDelay);
-    Scenario::require(scenario.get_home().get_metrics().front().dirty_bytes == 0, "the restored block is not dirty");
+    Scenario::require(scenario.get_home().get_metrics().front().dirty_bytes == 0,
+                      "the restored block is not dirty");
     scenario.refresh_host_maps();
     scenario.finish_scenario();
   });

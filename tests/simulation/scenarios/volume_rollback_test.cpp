@@ -57,7 +57,7 @@ TEST(VolumeRollback, WriteThatArrivesAfterTheRollbackFails) {
 }
 
 TEST(VolumeRollback, BatteryBackedVolumeIsDestagedBeforeItReopens) {
-  run_scenario("closed_volume_flush_destages", [](Scenario& scenario) {
+  const auto script = [](Scenario& scenario) {
     scenario.use_new_volume(WritePolicy::kBatteryBacked);
     const SnapshotHandle snapshot = create_durable_snapshot(scenario);
     scenario.write(0);
@@ -68,7 +68,10 @@ TEST(VolumeRollback, BatteryBackedVolumeIsDestagedBeforeItReopens) {
                       "the restored block is not dirty");
     scenario.refresh_host_maps();
     scenario.finish_scenario();
-  });
+  };
+  run_scenario({}, script);
+  EXPECT_EQ(run_script(script, make_scenario_options(), 1, "closed_volume_flush_destages"),
+            "script: expected the restored block is not dirty");
 }
 
 }  // namespace

@@ -69,6 +69,11 @@ bool CacheHistory::is_admission_in_history(const ClusterMap& map) const {
   return fields_->is_in_history(map);
 }
 
+bool CacheHistory::is_admission_skipped(const ClusterMap& map) const {
+  return fields_->history_id == map.settings.history_id &&
+         is_version_skipped(map, fields_->newest_proposer.version);
+}
+
 bool CacheHistory::is_header_in_history(ByteSpan first_block, const ClusterMap& map) {
   Fields fields{};
   std::memcpy(static_cast<void*>(&fields), &first_block[kHistoryOffset], sizeof(fields));

@@ -27,7 +27,10 @@ class CacheHistory {
   // False if `map` lacks a version that a controller has used with this cache. That holds for a
   // clean cache too, because the pool may have writes of that version.
   [[nodiscard]] bool is_admission_in_history(const ClusterMap& map) const;
-  // The same for the header in `first_block`, which it does not change.
+  // Whether a reseed in the history of `map` has skipped the last version that the cache was used
+  // with.
+  [[nodiscard]] bool is_admission_skipped(const ClusterMap& map) const;
+  // As is_admission_in_history, for the header in `first_block`, which it does not change.
   [[nodiscard]] static bool is_header_in_history(ByteSpan first_block, const ClusterMap& map);
   // States that this process changes the cache no more, unless another program has just changed it.
   // `node` is the controller's entry in the map version `map_version`, or null if unknown.

@@ -215,7 +215,8 @@ Result<void> Admission::request_first_admission(const ClusterMap& map) {
 // Without a saved map, only the storage shows that etcd has lost versions. An admission would fork
 // the history, and drop the dirty data of slices that `map` does not assign to this controller.
 bool Admission::is_map_foreign_to_cache(const ClusterMap& map) {
-  if (context_.storage.is_admission_in_history(map)) return false;
+  const NodeStorage& storage = context_.storage;
+  if (storage.is_admission_in_history(map) || storage.may_join_distrusted(map)) return false;
   if (std::exchange(has_logged_foreign_map_, true)) return true;
   if (context_.node.role == NodeRole::kPool) {
     spdlog::error(
@@ -320,6 +321,12 @@ void Admission::propose_admission() {
     if (entry != nullptr && !is_listed && context_.storage.exited_start_version != 0 &&
         context_.node.cache_change_times.found != entry->cache_change_times.opened) {
       raise_sequence_numbers(editor, entry->id, {entry->incarnation, {{entry->start_version, 0}}});
+    }
+    // A discarded map version may have evicted this cache, so it counts as an old copy.
+    if (entry != nullptr && !is_listed &&
+        context_.storage.may_join_distrusted(editor.get_predecessor())) {
+      raise_sequence_numbers(editor, entry->id,
+                             {entry->incarnation, {{editor.get_map().version, 0}}});
     }
     context_.node.marks_final_state = context_.storage.marks_final_state;
     context_.node.sequence_numbers = recorder_.read_current_record().numbers;

@@ -56,6 +56,10 @@ struct NodeStorage {
   std::function<bool(const ClusterMap&)> is_admission_in_history = [](const ClusterMap&) {
     return true;
   };
+  // Whether a cache that is not in the map's history may join, with its data distrusted.
+  std::function<bool(const ClusterMap&)> may_join_distrusted = [](const ClusterMap&) {
+    return false;
+  };
   MapVersion exit_map_version = 0;  // The newest map version of that final state, or 0 if unknown.
   bool marks_final_state = false;   // As in Node.
   // For a pool node: what its last process that exited in order has stored beside its files.

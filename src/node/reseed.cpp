@@ -88,27 +88,43 @@ Result<void> fetch_each_map(
   return {};
 }
 
+// Whether a node without storage has begun `map` in an empty etcd, and it has no data to keep.
+bool is_empty_history_beside(const ClusterMap& map, const ClusterMap& other) {
+  return map.settings.next_volume_id == 1 && other.settings.next_volume_id != 1 &&
+         map.settings.history_id != 0 && map.settings.history_id != other.settings.history_id;
+}
+
 // Leaves the newest of the nodes' maps in `newest`, and returns the nodes that provided none.
 Result<std::vector<std::string>> fetch_maps(const ClusterConfig& config,
                                             const std::vector<NodeConfig>& nodes,
                                             MapStore& newest) {
-  std::vector<std::string> unreachable_nodes;
-  const auto merge_map = [&](const NodeConfig& node, const MapStore& store) -> Result<void> {
-    if (store.get_map() == nullptr) {
-      unreachable_nodes.push_back(node.name);
-      return {};
-    }
-    Result<void> result = newest.apply_update(store.encode_update(0)).and_then([&] {
-      return check_descent(*store.get_map(), *newest.get_map());
-    });
-    if (!result) {
-      result.error().message +=
-          "; to discard one history, stop its nodes and delete the file 'map' in their data_dir, "
-          "and any 'map-log'";
-    }
-    return result;
+  std::vector<std::pair<std::string, MapPointer>> maps;
+  const auto add_map = [&](const NodeConfig& node, const MapStore& store) {
+    maps.emplace_back(node.name, store.get_map());
+    return Result<void>();
   };
-  return fetch_each_map(config, nodes, {}, merge_map).map([&] { return unreachable_nodes; });
+  if (auto fetched = fetch_each_map(config, nodes, {}, add_map); !fetched) {
+    return tl::unexpected(fetched.error());
+  }
+  std::vector<std::string> unreachable_nodes;
+  for (const auto& entry : maps) {
+    const MapPointer& map = entry.second;
+    if (map == nullptr || std::ranges::any_of(std::views::values(maps), [&](const auto& other) {
+          return other != nullptr && is_empty_history_beside(*map, *other);
+        })) {
+      unreachable_nodes.push_back(entry.first);
+      continue;
+    }
+    const Result<void> merged = newest.apply_update(encode_map_snapshot(*map)).and_then([&] {
+      return check_descent(*map, *newest.get_map());
+    });
+    if (merged) continue;
+    return make_error(merged.error().code,
+                      "node {}: {}; to discard one history, stop its nodes and delete the file "
+                      "'map' in their data_dir, and any 'map-log'",
+                      entry.first, merged.error().message);
+  }
+  return unreachable_nodes;
 }
 
 // As fetch_maps, for the nodes of the cluster file and those of every newer map that they provide.
@@ -230,7 +246,7 @@ void require_cache_evidence(const ClusterConfig& config, const ClusterMap& map) 
         {"--accept-data-loss"},
         "the caches of {} were used with a map that no node provides, so with version {} reads may "
         "return old data or another volume's; restore the newest etcd data or data_dir, or add "
-        "--accept-data-loss and then delete those caches",
+        "--accept-data-loss, and then delete the caches whose controllers still wait",
         fmt::join(names, ", "), map.version);
   }
   if (has_surviving_cache(config, map)) return;

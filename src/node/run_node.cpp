@@ -19,6 +19,7 @@
 #include "controller/replication/copy_worker.hpp"
 #include "etcd/etcd_member.hpp"
 #include "etcd/member_watchdog.hpp"
+#include "map/map_lineage.hpp"
 #include "node/cache_image.hpp"
 #include "node/cache_mapping.hpp"
 #include "node/cache_owner.hpp"
@@ -89,7 +90,8 @@ Result<MapVersion> check_cache_regions(const ControllerConfig& controller,
 Result<void> run_controller_shards(
     const ClusterConfig& config, const ControllerConfig& controller,
     const std::filesystem::path& storage_id_path, NodeRuntime& runtime, CacheMapping& cache,
-    uint64_t cache_id, const std::function<bool(const ClusterMap&)>& is_cache_in_history) {
+    uint64_t cache_id, MapVersion written_version,
+    const std::function<bool(const ClusterMap&)>& is_cache_in_history) {
   const MutableByteSpan memory = cache.get_memory();
   const ControllerOptions options{
       .max_dirty_age = config.max_dirty_age,
@@ -132,6 +134,12 @@ Result<void> run_controller_shards(
   disable_huge_page_faults();
   const std::jthread image_removal = start_cache_image_removal(
       controller, storage_id_path, runtime.get_map_store(), runtime.get_identity(0).incarnation);
+  // The map has the slices and the dirty marks only of blocks from before the discarded versions.
+  const auto may_join_distrusted = [&](const ClusterMap& map) {
+    return written_version != 0 && written_version <= map.version &&
+           !is_version_skipped(map, written_version) &&
+           cache.get_history().is_admission_skipped(map);
+  };
   return runtime.serve_until_terminated(
       {.id = cache_id,
        .external_change_time = cache.get_external_change_time(),
@@ -139,6 +147,7 @@ Result<void> run_controller_shards(
        .update_cache_header = std::bind_front(&CacheMapping::update_header, &cache),
        .record_admission = std::bind_front(&CacheHistory::record_admission, &cache.get_history()),
        .is_admission_in_history = is_cache_in_history,
+       .may_join_distrusted = may_join_distrusted,
        .exit_map_version = cache.get_exit_map_version(),
        .marks_final_state = true});
 }
@@ -197,7 +206,7 @@ Result<void> serve_controller(const ClusterConfig& config, const ControllerConfi
   });
   const Result<void> served =
       run_controller_shards(config, controller, storage_id_path, runtime, **cache,
-                            identity->cache_id, is_cache_in_history);
+                            identity->cache_id, *written_version, is_cache_in_history);
   const MapPointer map = runtime.get_map_store().get_map();
   const bool needs_image =
       may_need_cache(map.get(), controller.name, runtime.get_identity(0).incarnation) ||

@@ -96,6 +96,26 @@ def test_a_pool_node_without_its_map_refuses_an_older_copy_of_etcd(cluster, tmp_
     assert_contents(cluster, "disk", data)
 
 
+@pytest.mark.xfail(reason="an outdated node cannot tell an older copy of etcd from the current one",
+                   strict=True, raises=pytest.fail.Exception)
+def test_reseed_succeeds_after_an_outdated_node_has_started_on_a_copy_of_etcd(cluster, tmp_path):
+    cluster.create_volume("disk", MIB)
+    etcd_directory = cluster.get_node("etcd-1").data_dir
+    cluster.kill_nodes("pool-1", "etcd-1")
+    shutil.copytree(etcd_directory, tmp_path / "backup")
+    cluster.start_node("etcd-1")
+    cluster.create_volume("later", MIB)
+    cluster.kill_nodes(*cluster.get_node_names())
+    shutil.rmtree(etcd_directory)
+    shutil.move(tmp_path / "backup", etcd_directory)
+    cluster.start_node("etcd-1")
+    assert try_admit_pool_node(cluster, "pool-1")
+    result = cluster.run_command("etcd", "reseed", "--dir", cluster.directory,
+                                 "--ignore-unreachable", expected_status=None)
+    if "has forked" in result.stderr:
+        pytest.fail(result.stderr)
+
+
 @pytest.mark.parametrize("command", [
     "volume delete disk --purge --detach --accept-data-loss --with-snapshots",
     "snapshot delete disk@old", "pool drain pool-1"])

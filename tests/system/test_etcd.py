@@ -375,8 +375,12 @@ def test_writes_survive_the_loss_of_the_map_versions_that_replaced_a_pool_node(c
     assert_contents(cluster, "disk", data)
 
 
-@pytest.mark.xfail(reason="a cache records every map version that it was used with", strict=True,
-                   raises=AssertionError)
+def accept_cache_loss(cluster):
+    cluster.start()
+    wait_until(lambda: cluster.run_query("volume", "show", "disk")["has_lost_data"], "the loss")
+    cluster.run_command("recover", "disk", "--accept-data-loss")
+
+
 def test_dirty_data_survives_the_loss_of_an_unrelated_map_version(start_cluster):
     cluster = start_cluster(controllers=2, destage_age=LONG_DESTAGE_AGE)
     data = create_filled_volume(cluster, "disk")
@@ -386,7 +390,23 @@ def test_dirty_data_survives_the_loss_of_an_unrelated_map_version(start_cluster)
     cluster.run_command("etcd", "reseed", "--dir", cluster.directory, "--ignore-unreachable",
                         "--accept-data-loss")
     assert try_admit_controller(cluster, "controller-1")
-    cluster.start()
+    accept_cache_loss(cluster)
+    assert_contents(cluster, "disk", data)
+
+
+def test_a_cache_that_a_lost_map_version_evicted_replaces_no_later_write(start_cluster):
+    cluster = start_cluster(controllers=2, destage_age=LONG_DESTAGE_AGE)
+    create_filled_volume(cluster, "disk")
+    with lose_map_versions(cluster):
+        cluster.run_command("balancer", "pause")
+        wait_for_saved_map(cluster, "controller-1")
+        cluster.kill_nodes("controller-1")
+        data = overwrite_volume(cluster, "disk")  # Without a mirror, it goes to the pool.
+    cluster.destroy_nodes("controller-2")
+    cluster.run_command("etcd", "reseed", "--dir", cluster.directory, "--ignore-unreachable",
+                        "--accept-data-loss")
+    assert try_admit_controller(cluster, "controller-1")
+    accept_cache_loss(cluster)
     assert_contents(cluster, "disk", data)
 
 
@@ -415,9 +435,8 @@ def test_controllers_with_only_their_caches_do_not_fork_an_empty_etcd(start_clus
     assert_contents(cluster, "disk", data)
 
 
-@pytest.mark.xfail(reason="a node without storage takes an empty etcd for a new cluster's",
-                   strict=True, raises=pytest.fail.Exception)
 def test_reseed_succeeds_after_an_empty_node_has_started_first(cluster):
+    data = create_filled_volume(cluster, "disk", MIB, policy="write-through")
     wait_for_saved_map(cluster, "pool-1")
     cluster.kill_nodes(*cluster.get_node_names())
     for name in ("etcd-1", "controller-1"):
@@ -430,8 +449,11 @@ def test_reseed_succeeds_after_an_empty_node_has_started_first(cluster):
     cluster.kill_nodes("controller-1")
     result = cluster.run_command("etcd", "reseed", "--dir", cluster.directory,
                                  "--ignore-unreachable", "--accept-data-loss", expected_status=None)
-    if result.returncode != 0:
-        pytest.fail(result.stderr)
+    assert result.returncode == 0, result.stderr
+    cluster.erase_storage("controller-1")
+    shutil.rmtree(cluster.directory / "controller-1", ignore_errors=True)
+    cluster.start()
+    assert_contents(cluster, "disk", data)
 
 
 def test_a_controller_with_only_its_cache_does_not_join_another_history(start_cluster):

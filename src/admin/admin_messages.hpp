@@ -82,7 +82,8 @@ enum class AdminOperation : uint8_t {
   kResumeCluster = 12,
   kDrainNode = 13,   // name. Returns at once; the copies move in the background.
   kResumeNode = 14,  // name.
-  // name, accept_data_loss. The node must be down or drained. ENOTEMPTY asks for accept_data_loss.
+  // name, accept_data_loss, is_powered_off. The node must be down or drained. ENOTEMPTY asks for
+  // accept_data_loss, and EHOSTUNREACH for is_powered_off.
   kRemoveNode = 15,
   // name of a pool node, or empty for all. Starts a scrub, and replies with those nodes' metrics.
   kScrubPool = 17,
@@ -226,6 +227,7 @@ struct AdminRequest {
   uint32_t max_cluster_version = kFirstClusterVersion;  // As in Session.
   ReplicationRequest replication{};
   std::vector<ExpectedObject> expected_objects{};
+  bool is_powered_off = false;  // The option --powered-off.
 };
 
 // The body of kAdminRequest. Retries repeat it unchanged, and the map's receipts ensure that it

@@ -33,7 +33,8 @@ void remove_cache_of_stopped_controller(uint64_t cluster_id, const std::string& 
 }
 
 void apply_node_removal(NodeRole role, ClusterConnection& connection, const AdminRequest& request) {
-  const Node node = remove_node(connection, role, request.name, request.accept_data_loss);
+  const Node node =
+      remove_node(connection, role, request.name, request.accept_data_loss, request.is_powered_off);
   if (role == NodeRole::kController && !node.is_up) {
     remove_cache_of_stopped_controller(connection.get_map()->settings.cluster_id, node.name);
   }
@@ -46,6 +47,8 @@ void add_remove_command(CLI::App& noun, NodeRole role, CommandOptions& client) {
   command.add_option("NAME", request.name, "The node")->required();
   command.add_flag("--accept-data-loss", request.accept_data_loss,
                    "Remove the node even if it has the only copy of some data");
+  command.add_flag("--powered-off", request.is_powered_off,
+                   "State that the node's process no longer runs, and is not only cut off");
 }
 
 }  // namespace

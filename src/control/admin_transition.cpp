@@ -379,7 +379,7 @@ Result<void> execute_operation(MapEditor& editor, const AdminEnvelope& envelope,
     case AdminOperation::kResumeNode:
       return set_node_draining(editor, request.name, false);
     case AdminOperation::kRemoveNode:
-      return remove_node(editor, request.name, request.accept_data_loss);
+      return remove_node(editor, request.name, request.accept_data_loss, request.is_powered_off);
     case AdminOperation::kScrubPool:  // AdminService starts it. This gives it an audit entry.
       return {};
     case AdminOperation::kPauseBalancer:

@@ -160,6 +160,7 @@ Result<void> Admission::update_state() {
       eviction_time_.reset();
     }
     context_.storage.record_admission(*map);
+    if (entry->is_up && entry->machine_id != context_.node.machine_id) record_machine_id(*map);
     was_admitted_ = true;
     return {};
   }
@@ -293,6 +294,22 @@ bool Admission::can_reach_peers(const ClusterMap& map, const Node& entry) {
   if (peers.empty()) return true;
   const PeerProbe::Outcome outcome = probe_.poll_nodes(peers);
   return outcome == PeerProbe::Outcome::kAccepted || outcome == PeerProbe::Outcome::kRefused;
+}
+
+// An admission below cluster version 5 could not store it.
+void Admission::record_machine_id(const ClusterMap& map) {
+  if (is_proposing_ || map.settings.cluster_version < kClusterVersion5) return;
+  is_proposing_ = true;
+  const auto transition = [this](MapEditor& editor) -> Result<void> {
+    const NodeId id = context_.get_admitted_id(editor.get_map());
+    if (id == 0) return make_error(ESTALE, "the process has been evicted");
+    Node node = *editor.get_map().find_node(id);
+    node.machine_id = context_.node.machine_id;
+    editor.put_node(node);
+    return {};
+  };
+  context_.proposer.propose(transition, Urgency::kBatched,
+                            [this](const Result<void>&) { is_proposing_ = false; });
 }
 
 void Admission::propose_admission() {

@@ -53,6 +53,7 @@ class Admission {
   Result<bool> probe_predecessor(const ClusterMap& map, const Node& entry);
   void request_readmission(const ClusterMap& map, const Node& entry);
   bool can_reach_peers(const ClusterMap& map, const Node& entry);
+  void record_machine_id(const ClusterMap& map);
   void propose_admission();
 
   ControlContext& context_;

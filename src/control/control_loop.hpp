@@ -70,7 +70,7 @@ struct NodeStorage {
 class ControlLoop final : public ControlPort {
  public:
   // `node` describes this process; only its name, role, failure_domain, control_endpoint,
-  // shard_count and incarnation are used.
+  // shard_count, incarnation and machine_id are used.
   // `metrics` has one entry per shard. All references outlive the loop. `database` belongs to
   // `reactor`, and is destroyed with the loop.
   ControlLoop(Reactor& reactor, MapStore& store, MapDatabase& database, Node node,

@@ -98,14 +98,18 @@ void resume_nodes(ClusterConnection& connection, const NodeSelection& nodes) {
 }
 
 Node remove_node(ClusterConnection& connection, NodeRole role, const std::string& name,
-                 bool accept_data_loss) {
+                 bool accept_data_loss, bool is_powered_off) {
   Node node = require_node(*connection.fetch_map(), name, role);
   const Result<AdminReply> reply =
       connection.send_request({.operation = AdminOperation::kRemoveNode,
                                .name = name,
-                               .accept_data_loss = accept_data_loss});
+                               .accept_data_loss = accept_data_loss,
+                               .is_powered_off = is_powered_off});
   if (!reply && reply.error().code == ENOTEMPTY) {
     throw GuardError({"--accept-data-loss"}, "{}", reply.error().message);
+  }
+  if (!reply && reply.error().code == EHOSTUNREACH) {
+    throw GuardError({"--powered-off"}, "{}", reply.error().message);
   }
   require_success(reply);
   return node;

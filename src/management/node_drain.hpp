@@ -23,9 +23,10 @@ void drain_nodes(ClusterConnection& connection, const NodeDrain& drain);
 void resume_nodes(ClusterConnection& connection, const NodeSelection& nodes);
 
 // Removes a node that is drained or down, and returns its last entry. Throws GuardError if it may
-// have the only copy of some data, unless `accept_data_loss`.
+// have the only copy of some data, unless `accept_data_loss`, or if it may still serve hosts,
+// unless `is_powered_off`.
 Node remove_node(ClusterConnection& connection, NodeRole role, const std::string& name,
-                 bool accept_data_loss);
+                 bool accept_data_loss, bool is_powered_off);
 
 // Marks the nodes as draining, in order. Throws CommandError at the first that is refused, or
 // beforehand if the remaining pool nodes lack the space.

@@ -4,13 +4,15 @@
 #include <limits>
 
 #include "base/test_hooks.hpp"
+#include "map/witnesses.hpp"
 
 namespace symblock {
 
 bool awaits_absent_copy(const ClusterMap& map, const Slice& slice) {
   const auto is_down = [&](const CacheCopy& copy) { return !map.is_node_up(copy.shard.node); };
   return !has_complete_home(slice) && !slice.retained.empty() &&
-         (slice.retained.size() == 1 || !is_rule_enabled("map.interim_home_needs_single_copy")) &&
+         (!may_have_serving_pair(slice) ||
+          !is_rule_enabled("map.interim_home_needs_single_copy")) &&
          std::ranges::all_of(slice.retained, is_down);
 }
 
@@ -30,7 +32,7 @@ void reset_to_clean(Slice& slice) {
   SYMBLOCK_CHECK(slice.may_be_dirty && !has_complete_home(slice));
   slice.home.reset();
   slice.retained.clear();
-  slice.may_be_dirty = slice.has_pre_loss_copies = false;
+  slice.may_be_dirty = slice.has_pre_loss_copies = slice.has_dropped_witness = false;
   slice.interim_version = 0;
 }
 

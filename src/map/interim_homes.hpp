@@ -28,8 +28,8 @@ inline bool is_volume_withheld(const ClusterMap& map, const Slice& slice, Volume
 // Whether `slice` has a home that has all of its acknowledged writes.
 inline bool has_complete_home(const Slice& slice) { return slice.home && !has_interim_home(slice); }
 
-// Whether `slice` waits for one retained copy on a controller that is down. With two, their former
-// home and mirror could be cut off together, and still serve reads.
+// Whether `slice` waits for one retained copy on a controller that is down, and its former home and
+// mirror cannot both be serving (map/witnesses.hpp).
 bool awaits_absent_copy(const ClusterMap& map, const Slice& slice);
 
 // Returns the highest Slice::interim_version at which no volume needs a retained copy.

@@ -15,6 +15,7 @@
 #include "map/slice_transitions.hpp"
 #include "map/snapshot_table.hpp"
 #include "map/volume_limits.hpp"
+#include "map/witnesses.hpp"
 
 namespace symblock {
 namespace {
@@ -96,6 +97,9 @@ const char* find_placement_defect(const ClusterMap& map, const Slice& slice) {
   }
   if (has_interim_home(slice) && !awaits_absent_copy(map, slice)) {
     return "it has an interim home, but awaits no absent copy";
+  }
+  if (slice.has_dropped_witness && (slice.mirror || !may_have_serving_pair(slice))) {
+    return "it has a dropped witness, but not the other copy of that pair";
   }
   if (!slice.home && slice.is_recovering) return "it is recovering and has no home";
   if (slice.home && has_copy_if(slice, [](const auto& copy) { return copy.shared_version != 0; })) {

@@ -100,6 +100,8 @@ struct Node {
   Endpoint nvme_endpoint{};  // As discovery lists it. The port is 0 if the node serves no NVMe.
   uint16_t nvme_first_controller_id = 0;  // Of its lease (map/nvme_transitions.hpp), or 0.
   std::vector<PoolUsage> shard_usages{};  // By shard index. Empty until a pool shard reports.
+  // Random, and stored in a file that the process locks. No two processes that run have the same.
+  uint64_t machine_id = 0;
 
   [[nodiscard]] Endpoint get_endpoint(uint32_t shard_index) const {
     const uint32_t port_offset = shard_index == kControlShardIndex ? 0 : shard_index + 1;

@@ -15,6 +15,7 @@
 #include "map/replica_verification.hpp"
 #include "map/rollback.hpp"
 #include "map/slice_transitions.hpp"
+#include "map/witnesses.hpp"
 
 namespace symblock {
 namespace {
@@ -60,19 +61,21 @@ void evict_cached_copy(MapEditor& editor, RoutingKey first_key, NodeId id) {
 }
 
 // Drops the copies of node `id` that started to serve after the map version `kept_version`.
-void drop_retained_copies(MapEditor& editor, NodeId id, MapVersion kept_version = 0) {
+void drop_retained_copies(MapEditor& editor, NodeId id, bool may_still_serve,
+                          MapVersion kept_version = 0) {
   const auto has_newer_copy = [=](const Slice& slice) {
     return has_copy_if(slice, [=](const CacheCopy& copy) {
       return copy.shard.node == id && get_complete_epoch(copy) > kept_version;
     });
   };
   for (const RoutingKey key : editor.select_slices(has_newer_copy))
-    drop_retained_copy(editor, key, id);
+    drop_retained_copy(editor, key, id, may_still_serve);
   editor.edit_settings().cache_loss_version = editor.get_map().version;
 }
 
 // A retained copy is needed until it is dropped: the slice's other cache may be erased or damaged.
-Result<void> remove_cached_copies(MapEditor& editor, const Node& node, bool accept_data_loss) {
+Result<void> remove_cached_copies(MapEditor& editor, const Node& node, bool accept_data_loss,
+                                  bool may_still_serve) {
   const ClusterMap& map = editor.get_map();
   size_t serving_count = 0;
   size_t copy_count = 0;
@@ -92,7 +95,10 @@ Result<void> remove_cached_copies(MapEditor& editor, const Node& node, bool acce
         "start it, wait until they are mirrored or destaged, or remove it with --accept-data-loss",
         node.name, copy_count);
   }
-  drop_retained_copies(editor, node.id);
+  if (may_still_serve) {
+    if (auto result = check_other_witnesses(map, node); !result) return result;
+  }
+  drop_retained_copies(editor, node.id, may_still_serve);
   return {};
 }
 
@@ -110,6 +116,9 @@ Result<void> check_admission(const ClusterMap& map, const Node& node) {
   if (known == nullptr) return check_node(node);
   if (known->role != node.role) {
     return make_error(EINVAL, "node {:?} is in the cluster with another role", node.name);
+  }
+  if (!has_predecessor_exited(*known, node)) {
+    if (auto result = check_other_witnesses(map, *known); !result) return result;
   }
   if (known->storage_id != node.storage_id) return check_node(node);
   if (known->shard_count != node.shard_count) {
@@ -129,6 +138,8 @@ Result<void> admit_node(MapEditor& editor, Node node, const StorageEvidence& evi
   }
 
   const bool is_storage_new = known == nullptr || known->storage_id != node.storage_id;
+  const bool may_still_serve = known != nullptr && !has_predecessor_exited(*known, node);
+  if (map.settings.cluster_version < kClusterVersion5) node.machine_id = 0;
   node.id = known == nullptr ? editor.edit_settings().next_node_id++ : known->id;
   node.is_up = true;
   node.nvme_first_controller_id = choose_nvme_lease(map, node);
@@ -187,11 +198,13 @@ Result<void> admit_node(MapEditor& editor, Node node, const StorageEvidence& evi
       mark_unverified_replicas(editor, predecessor, node,
                                std::max(evidence.recorded_version, predecessor.start_version));
     }
-    admit_pool_replicas(editor, node.id, is_storage_new);
+    admit_pool_replicas(editor, node.id, is_storage_new, may_still_serve);
   } else if (is_storage_new) {
-    if (predecessor.id != 0) drop_retained_copies(editor, node.id);
+    if (predecessor.id != 0) drop_retained_copies(editor, node.id, may_still_serve);
   } else {
-    if (is_earlier_final_state) drop_retained_copies(editor, node.id, evidence.exit_map_version);
+    if (is_earlier_final_state) {
+      drop_retained_copies(editor, node.id, may_still_serve, evidence.exit_map_version);
+    }
     // Reports are refused while a node is down, and a new epoch makes its shards repeat them.
     for (const RoutingKey key : select_slices_on_node(editor, node.id)) {
       remove_interim_home(editor, key);
@@ -229,14 +242,16 @@ Result<void> set_node_draining(MapEditor& editor, std::string_view name, bool is
   });
 }
 
-Result<void> remove_node(MapEditor& editor, std::string_view name, bool accept_data_loss) {
+Result<void> remove_node(MapEditor& editor, std::string_view name, bool accept_data_loss,
+                         bool is_powered_off) {
   return get_node(editor.get_map(), name).and_then([&](const Node& node) -> Result<void> {
     if (node.is_up && !node.is_draining) {
       return make_error(EBUSY, "node {:?} is up: drain or stop it first", node.name);
     }
-    Result<void> result = node.role == NodeRole::kPool
-                              ? remove_pool_replicas(editor, node.id, accept_data_loss)
-                              : remove_cached_copies(editor, node, accept_data_loss);
+    Result<void> result =
+        node.role == NodeRole::kPool
+            ? remove_pool_replicas(editor, node.id, accept_data_loss, !is_powered_off)
+            : remove_cached_copies(editor, node, accept_data_loss, !is_powered_off);
     return result.map([&] {
       close_node_sessions(editor, node.id);
       editor.erase_node(node.id);

@@ -23,7 +23,7 @@ struct StorageEvidence {
 
 // Marks the process `node` up, after evicting an earlier incarnation. Only its name, role,
 // failure_domain, control_endpoint, shard_count, incarnation, storage_id, cache_change_times,
-// sequence_numbers, shard_capacity and marks_final_state are used.
+// sequence_numbers, shard_capacity, marks_final_state and machine_id are used.
 Result<void> admit_node(MapEditor& editor, Node node, const StorageEvidence& evidence = {});
 
 // The node must be up.
@@ -31,8 +31,10 @@ void evict_node(MapEditor& editor, NodeId id, NodeId unreachable_peer = 0);
 
 Result<void> set_node_draining(MapEditor& editor, std::string_view name, bool is_draining);
 
-// The node must be down, or be drained of its copies.
-Result<void> remove_node(MapEditor& editor, std::string_view name, bool accept_data_loss);
+// The node must be down, or be drained of its copies. `is_powered_off` states that its process no
+// longer runs (map/witnesses.hpp).
+Result<void> remove_node(MapEditor& editor, std::string_view name, bool accept_data_loss,
+                         bool is_powered_off = false);
 
 // Removes every mirror, so that the homes destage everything and mark their slices clean.
 void stop_cluster(MapEditor& editor);

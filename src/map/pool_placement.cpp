@@ -11,6 +11,7 @@
 #include "map/replica_planner.hpp"
 #include "map/replica_verification.hpp"
 #include "map/slice_transitions.hpp"
+#include "map/witnesses.hpp"
 
 namespace symblock {
 namespace {
@@ -28,26 +29,6 @@ std::vector<size_t> list_base_indexes(const ClusterMap& map, NodeId node) {
   return indexes;
 }
 
-const PoolReplica& get_node_replica(const BaseSlice& base, NodeId node) {
-  return *std::ranges::find_if(base.pool_replicas, make_node_predicate(node));
-}
-
-uint32_t count_destroyed_replicas_with(const BaseSlice& base, NodeId node) {
-  const PoolReplica& replica = get_node_replica(base, node);
-  // A replacement of one of three complete replicas has no write that they lack.
-  const bool is_holder =
-      is_trusted(replica) && !(base.has_three_complete_replicas && is_partial(replica));
-  return base.destroyed_replica_count + (is_holder ? 1 : 0);
-}
-
-// Two replicas may serve alone, whatever the target is. A third one then has old data.
-bool is_data_lost_without(const BaseSlice& base, NodeId node) {
-  return count_destroyed_replicas_with(base, node) >= count_write_holders(base) &&
-         std::ranges::none_of(base.pool_replicas, [&](const PoolReplica& replica) {
-           return replica.shard.node != node && is_complete(replica);
-         });
-}
-
 void add_missing_replicas(MapEditor& editor, const std::vector<size_t>& base_indexes) {
   if (base_indexes.empty()) return;
   ReplicaPlanner planner(editor);
@@ -63,9 +44,12 @@ void record_destroyed_replica(MapEditor& editor, size_t base_index, NodeId node)
   base.destroyed_replica_count = count_destroyed_replicas_with(base, node);
 }
 
-void drop_destroyed_replica(MapEditor& editor, size_t base_index, NodeId node) {
+void drop_destroyed_replica(MapEditor& editor, size_t base_index, NodeId node,
+                            bool may_still_serve) {
   record_destroyed_replica(editor, base_index, node);
   BaseSlice& base = editor.edit_pool_placement(base_index);
+  base.has_dropped_witness |= may_still_serve && is_trusted(get_node_replica(base, node)) &&
+                              editor.get_map().settings.cluster_version >= kClusterVersion5;
   std::erase_if(base.pool_replicas, make_node_predicate(node));
   release_retained_replicas(editor.get_map(), base);
 }
@@ -208,12 +192,13 @@ void retain_pool_replicas(MapEditor& editor, NodeId node) {
   }
 }
 
-void admit_pool_replicas(MapEditor& editor, NodeId node, bool is_storage_new) {
+void admit_pool_replicas(MapEditor& editor, NodeId node, bool is_storage_new,
+                         bool may_still_serve) {
   const std::vector<size_t> indexes = list_base_indexes(editor.get_map(), node);
   for (const size_t index : indexes) {
     // The new pool epoch voids what the node proposed before, and restarts a merge that awaits it.
     editor.edit_pool_placement(index);
-    if (is_storage_new) drop_destroyed_replica(editor, index, node);
+    if (is_storage_new) drop_destroyed_replica(editor, index, node, may_still_serve);
   }
   add_missing_replicas(editor, indexes);
 }
@@ -302,7 +287,8 @@ Transition make_unwritable_replica_transition(ShardId shard, const ReplicaReport
       });
 }
 
-Result<void> remove_pool_replicas(MapEditor& editor, NodeId node, bool accept_data_loss) {
+Result<void> remove_pool_replicas(MapEditor& editor, NodeId node, bool accept_data_loss,
+                                  bool may_still_serve) {
   const ClusterMap& map = editor.get_map();
   const std::vector<size_t> indexes = list_base_indexes(map, node);
   if (indexes.empty()) return {};
@@ -331,7 +317,10 @@ Result<void> remove_pool_replicas(MapEditor& editor, NodeId node, bool accept_da
                       "rebuild its replicas, or remove it with --accept-data-loss",
                       name, map.find_node(in_sync->shard.node)->name);
   }
-  for (const size_t index : indexes) drop_destroyed_replica(editor, index, node);
+  if (may_still_serve) {
+    if (auto result = check_other_witnesses(map, *map.find_node(node)); !result) return result;
+  }
+  for (const size_t index : indexes) drop_destroyed_replica(editor, index, node, may_still_serve);
   add_missing_replicas(editor, indexes);
   return {};
 }

@@ -17,8 +17,10 @@ void evict_pool_replicas(MapEditor& editor, NodeId node, const std::vector<size_
 void retain_pool_replicas(MapEditor& editor, NodeId node);
 
 // Call after marking `node` up; a new incarnation is evicted first. Its retained replicas catch up,
-// unless `is_storage_new`, in which case they are dropped as destroyed.
-void admit_pool_replicas(MapEditor& editor, NodeId node, bool is_storage_new);
+// unless `is_storage_new`, in which case they are dropped as destroyed. `may_still_serve` is as for
+// drop_retained_copy.
+void admit_pool_replicas(MapEditor& editor, NodeId node, bool is_storage_new,
+                         bool may_still_serve = false);
 
 // The file of `shard`, whose replicas are all retained, is an old copy. They count as destroyed,
 // but stay listed: each catches up with a trusted replica, or is what remains after a loss.
@@ -38,8 +40,10 @@ bool can_distrust_replica(const ClusterMap& map, const BaseSlice& base, ShardId 
 Transition make_distrust_transition(ShardId shard, uint32_t base_index, MapVersion pool_epoch);
 
 // Call before erasing `node`, which must be down or have no replicas. Drops its replicas as
-// destroyed. Fails, without edits, if it has a replica and `accept_data_loss` is false.
-Result<void> remove_pool_replicas(MapEditor& editor, NodeId node, bool accept_data_loss);
+// destroyed. Fails, without edits, if it has a replica and `accept_data_loss` is false, or if its
+// process `may_still_serve` as a last witness (map/witnesses.hpp).
+Result<void> remove_pool_replicas(MapEditor& editor, NodeId node, bool accept_data_loss,
+                                  bool may_still_serve);
 
 // Names missing replicas, and starts a bounded number of moves away from draining nodes and
 // overloaded shards. Edits nothing if there is nothing to do.

@@ -71,6 +71,26 @@ bool are_trusted_replicas_sufficient(const BaseSlice& base) {
          std::ranges::any_of(base.pool_replicas, is_complete);
 }
 
+const PoolReplica& get_node_replica(const BaseSlice& base, NodeId node) {
+  return *std::ranges::find_if(base.pool_replicas, make_node_predicate(node));
+}
+
+uint32_t count_destroyed_replicas_with(const BaseSlice& base, NodeId node) {
+  const PoolReplica& replica = get_node_replica(base, node);
+  // A replacement of one of three complete replicas has no write that they lack.
+  const bool is_holder =
+      is_trusted(replica) && !(base.has_three_complete_replicas && is_partial(replica));
+  return base.destroyed_replica_count + (is_holder ? 1 : 0);
+}
+
+// Two replicas may serve alone, whatever the target is. A third one then has old data.
+bool is_data_lost_without(const BaseSlice& base, NodeId node) {
+  return count_destroyed_replicas_with(base, node) >= count_write_holders(base) &&
+         std::ranges::none_of(base.pool_replicas, [&](const PoolReplica& replica) {
+           return replica.shard.node != node && is_complete(replica);
+         });
+}
+
 bool is_fully_redundant(const ClusterMap& map, const BaseSlice& base) {
   return count_pool_replicas(base, ReplicaState::kInSync) >= map.settings.pool_replica_count;
 }
@@ -140,6 +160,7 @@ void release_retained_replicas(const ClusterMap& map, BaseSlice& base) {
     replica.is_outdated = !is_active(replica) && is_rule_enabled("pool.mark_outdated_replica");
   }
   base.destroyed_replica_count = 0;
+  base.has_dropped_witness = false;
 }
 
 void allow_two_replicas(const ClusterMap& map, BaseSlice& base) {

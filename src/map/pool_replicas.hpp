@@ -49,6 +49,12 @@ size_t count_down_domains(const ClusterMap& map, const BaseSlice& base);
 // Whether the trusted replicas together have every acknowledged write.
 bool are_trusted_replicas_sufficient(const BaseSlice& base);
 
+// For these, `node` must have a replica of `base`.
+const PoolReplica& get_node_replica(const BaseSlice& base, NodeId node);
+// Returns the BaseSlice::destroyed_replica_count after the destruction of that replica.
+uint32_t count_destroyed_replicas_with(const BaseSlice& base, NodeId node);
+bool is_data_lost_without(const BaseSlice& base, NodeId node);
+
 // A base slice is readable with one in-sync replica.
 size_t count_pool_replicas(const BaseSlice& base, ReplicaState state);
 size_t count_active_replicas(const BaseSlice& base);

@@ -7,6 +7,7 @@
 #include "base/test_hooks.hpp"
 #include "map/interim_homes.hpp"
 #include "map/pool_replicas.hpp"
+#include "map/witnesses.hpp"
 
 namespace symblock {
 namespace {
@@ -34,13 +35,6 @@ bool is_slice_covered(const Slice& slice, const ShutdownMarkers& markers,
     next_key = marker.last_key + 1;
   }
   return false;
-}
-
-// A home and a mirror that are cut off together confirm each other's reads. A copy reports its
-// shared version only once its shard has adopted the eviction.
-bool may_have_serving_pair(const Slice& slice) {
-  return std::ranges::count(slice.retained, WriteVersion{0}, &CacheCopy::shared_version) >= 2 &&
-         is_rule_enabled("map.marker_awaits_one_holder");
 }
 
 // Some blocks may be on only one disk, so its destruction must be declared as a loss.
@@ -117,7 +111,8 @@ Transition plan_marker_report(
     const PoolReplica* replica = find_pool_replica(*map.base_slices[index], shard);
     if (replica == nullptr || replica->state != ReplicaState::kInSync) continue;
     for (const Slice& slice : map.base_slices[index]->slices) {
-      if (has_complete_home(slice) || !slice.may_be_dirty || may_have_serving_pair(slice)) continue;
+      if (has_complete_home(slice) || !slice.may_be_dirty) continue;
+      if (may_have_serving_pair(slice) && is_rule_enabled("map.marker_awaits_one_holder")) continue;
       ShutdownMarkers markers = get_markers(static_cast<uint32_t>(index));
       // A retained copy stays the second copy of blocks that only one replica took.
       if (slice.retained.empty() || is_slice_covered(slice, markers, kMinPoolReplicaCount)) {

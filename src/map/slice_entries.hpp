@@ -61,6 +61,8 @@ struct Slice {
   WriteVersion void_marker_version = 0;
   // The map version of its first interim home (map/interim_homes.hpp), or 0 once it is clean.
   MapVersion interim_version = 0;
+  // Its last home or mirror was dropped, and may still run beside the other (map/witnesses.hpp).
+  bool has_dropped_witness = false;
 
   friend bool operator==(const Slice&, const Slice&) = default;
 };
@@ -133,6 +135,8 @@ struct BaseSlice {
   // From the eviction of one of three in-sync replicas, until one that is in sync reports that it
   // runs. Meanwhile no write is acknowledged, so each of the three stays complete.
   bool has_three_complete_replicas = false;
+  // A replica in destroyed_replica_count may still run and confirm requests (map/witnesses.hpp).
+  bool has_dropped_witness = false;
 };
 
 // Whether `predicate` holds for the home, the mirror, the syncing copy or a retained copy.

@@ -6,6 +6,7 @@
 #include "base/test_hooks.hpp"
 #include "map/interim_homes.hpp"
 #include "map/rollback.hpp"
+#include "map/witnesses.hpp"
 
 namespace symblock {
 namespace {
@@ -22,7 +23,7 @@ bool is_current(const Slice& slice, RoutingKey first_key, MapVersion epoch) {
 
 void drop_retained_copies(Slice& slice) {
   slice.retained.clear();
-  slice.has_pre_loss_copies = false;
+  slice.has_pre_loss_copies = slice.has_dropped_witness = false;
 }
 
 bool can_mirror_slice(const ClusterMap& map, const Slice& slice, const Node& node) {
@@ -90,10 +91,12 @@ Transition make_retained_report_transition(RoutingKey first_key, ShardId shard,
       return make_stale_error(first_key);
     }
     if (shared_version == 0) {
-      drop_retained_copy(editor, first_key, shard.node);
+      drop_retained_copy(editor, first_key, shard.node, /*may_still_serve=*/false);
     } else {
       const auto copy_index = copy - slice.retained.begin();
-      editor.edit_slice(first_key).retained[copy_index].shared_version = shared_version;
+      Slice& reported = editor.edit_slice(first_key);
+      reported.retained[copy_index].shared_version = shared_version;
+      reported.has_dropped_witness = false;
     }
     return {};
   };
@@ -177,9 +180,13 @@ void remove_mirrors(Slice& slice) {
   slice.syncing.reset();
 }
 
-void drop_retained_copy(MapEditor& editor, RoutingKey first_key, NodeId node) {
+void drop_retained_copy(MapEditor& editor, RoutingKey first_key, NodeId node,
+                        bool may_still_serve) {
   remove_interim_home(editor, first_key);
   Slice& slice = editor.edit_slice(first_key);
+  slice.has_dropped_witness = may_still_serve && may_have_serving_pair(slice) &&
+                              !slice.has_dropped_witness &&
+                              is_rule_enabled("map.record_dropped_witness");
   std::erase_if(slice.retained, [&](const CacheCopy& copy) { return copy.shard.node == node; });
   if (slice.retained.empty()) slice.has_pre_loss_copies = false;
 }

@@ -47,7 +47,8 @@ void retain_copy(Slice& slice, std::optional<CacheCopy>& copy);
 void remove_mirrors(Slice& slice);
 
 // Drops the retained copy on `node`, if there is one. A dirty slice that has no copy left waits
-// for a pool replica, which decides whether it is lost (map/shutdown_markers.hpp).
-void drop_retained_copy(MapEditor& editor, RoutingKey first_key, NodeId node);
+// for a pool replica, which decides whether it is lost (map/shutdown_markers.hpp). If the copy's
+// process `may_still_serve` with an older map, check_other_witnesses must have succeeded.
+void drop_retained_copy(MapEditor& editor, RoutingKey first_key, NodeId node, bool may_still_serve);
 
 }  // namespace symblock

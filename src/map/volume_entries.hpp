@@ -110,7 +110,9 @@ struct Volume {
   MapVersion clearing_version = 0;  // The map version that last changed the mark to kClearing.
   // The volume had no block in the range of any unaccepted loss up to this map version.
   MapVersion exempt_loss_version = 0;
-  MapVersion recovery_version = 0;  // The map version that last accepted a loss that affected it.
+  // Handles from before this map version fail. An accepted loss, both ends of a rollback, a round
+  // of replication and an undeletion raise it.
+  MapVersion recovery_version = 0;
   MapVersion policy_version =
       0;  // The map version that last set the policy of the existing volume.
   // A write was damaged in every cache, and no flush has failed for it (map/write_damage.hpp).
@@ -148,6 +150,8 @@ struct Volume {
   NewestGuest newest_guest{};
   // Of the last pinned name that a command of release 0.4.0 requested (map/pinned_name.hpp).
   MapVersion untagged_pin_version = 0;
+  // The map version that last undeleted it. Connections to its snapshots from before that fail.
+  MapVersion undeletion_version = 0;
 
   [[nodiscard]] bool is_deleted() const { return deletion_version != 0; }
   [[nodiscard]] bool is_rolling_back() const { return rollback_version != 0 && !is_replica; }

@@ -10,6 +10,7 @@
 #include "map/map_format.hpp"
 #include "node/nvme_service.hpp"
 #include "node/process.hpp"
+#include "node/storage_id.hpp"
 #include "node/storage_lock.hpp"
 #include "node/write_ahead_database.hpp"
 
@@ -60,8 +61,9 @@ NodeRuntime::~NodeRuntime() {
   if (has_served_ && store_.get_map()) map_writer_.submit_map(store_.get_map());
 }
 
-Result<std::unique_ptr<NodeRuntime>> NodeRuntime::create(const ClusterConfig& config,
-                                                         const NodeConfig& node, NodeRole role) {
+Result<std::unique_ptr<NodeRuntime>> NodeRuntime::create(
+    const ClusterConfig& config, const NodeConfig& node, NodeRole role,
+    const std::filesystem::path& storage_id_path) {
   if (auto initialized = initialize_process(node.name, node.control_endpoint.port); !initialized) {
     return tl::unexpected(initialized.error());
   }
@@ -81,6 +83,9 @@ Result<std::unique_ptr<NodeRuntime>> NodeRuntime::create(const ClusterConfig& co
         return check_running_releases(runtime->store_.get_map(), node.name, config.credential);
       })
       .map([&] {
+        MachineId machine_id = lock_machine_id(get_machine_id_path(storage_id_path));
+        runtime->node_.machine_id = machine_id.value;
+        runtime->machine_lock_ = std::move(machine_id.lock);
         if (role == NodeRole::kController) runtime->stop_open_timer();
         runtime->create_control_loop();
         return std::move(runtime);

@@ -22,10 +22,11 @@ class WriteAheadDatabase;
 // Destroy the shards first.
 class NodeRuntime {
  public:
-  // Sets up the process, starts the threads, locks the data directory and loads its map. The
-  // arguments outlive the runtime.
+  // Sets up the process, starts the threads, locks the data directory and the machine's ID, and
+  // loads the stored map. `config` and `node` outlive the runtime.
   static Result<std::unique_ptr<NodeRuntime>> create(const ClusterConfig& config,
-                                                     const NodeConfig& node, NodeRole role);
+                                                     const NodeConfig& node, NodeRole role,
+                                                     const std::filesystem::path& storage_id_path);
   ~NodeRuntime();
 
   // Asks for admission, and returns when the process is to stop. Call it once every shard has
@@ -75,6 +76,7 @@ class NodeRuntime {
   bool is_cache_file_deleted_ = false;
   std::optional<bool> has_ecc_memory_ = detect_ecc_memory();
   FileDescriptor directory_lock_;
+  FileDescriptor machine_lock_;
   MapStore store_;
   MapWriter map_writer_;
   bool has_served_ = false;

@@ -158,7 +158,8 @@ Result<void> serve_controller(const ClusterConfig& config, const ControllerConfi
   avoid_cpus(shard_cpus);
   // Declared first, so that the sockets close before the cache is unmapped.
   Result<std::unique_ptr<CacheMapping>> cache;
-  auto created_runtime = NodeRuntime::create(config, controller, NodeRole::kController);
+  auto created_runtime =
+      NodeRuntime::create(config, controller, NodeRole::kController, storage_id_path);
   if (!created_runtime) return tl::unexpected(created_runtime.error());
   NodeRuntime& runtime = **created_runtime;
 
@@ -293,7 +294,7 @@ void record_pool_exit(const PoolConfig& pool, NodeRuntime& runtime) {
 
 Result<void> serve_pool(const ClusterConfig& config, const PoolConfig& pool,
                         const std::filesystem::path& storage_id_path) {
-  const auto created_runtime = NodeRuntime::create(config, pool, NodeRole::kPool);
+  const auto created_runtime = NodeRuntime::create(config, pool, NodeRole::kPool, storage_id_path);
   if (!created_runtime) return tl::unexpected(created_runtime.error());
   NodeRuntime& runtime = **created_runtime;
   if (auto checked = check_pool_layout(config.cluster_id, pool, should_preallocate(config, pool));

@@ -1,9 +1,13 @@
 #include "node/storage_id.hpp"
 
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+
 #include <cerrno>
 
 #include "base/identifier.hpp"
 #include "node/process.hpp"
+#include "node/storage_lock.hpp"
 #include "node/stored_file.hpp"
 
 namespace symblock {
@@ -58,6 +62,17 @@ Result<void> check_data_directory_id(const fs::path& path, const ControllerConfi
       .and_then([&](uint64_t id) {
         return check_id(path, controller, id, "the cache image that this controller saved");
       });
+}
+
+fs::path get_machine_id_path(fs::path storage_id_path) { return storage_id_path += ".machine"; }
+
+MachineId lock_machine_id(const fs::path& path) {
+  const Result<uint64_t> id = load_or_record_id(path, generate_identifier());
+  FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  const Result<void> locked = id.and_then([&](uint64_t) { return lock_file(file, path); });
+  if (locked) return {*id, std::move(file)};
+  spdlog::warn("this process counts as a replacement machine: {}", locked.error().message);
+  return {.value = generate_identifier()};
 }
 
 }  // namespace symblock

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <filesystem>
 
+#include "base/file_descriptor.hpp"
 #include "config/cluster_config.hpp"
 
 namespace symblock {
@@ -21,5 +22,17 @@ Result<void> check_storage_id(const std::filesystem::path& path, const PoolConfi
 // The same for the ID of the controller's data_dir, which is created if it has none.
 Result<void> check_data_directory_id(const std::filesystem::path& path,
                                      const ControllerConfig& controller);
+
+// The file of Node::machine_id. Unlike the storage ID file, it outlasts the replacement of a disk.
+std::filesystem::path get_machine_id_path(std::filesystem::path storage_id_path);
+
+struct MachineId {
+  uint64_t value = 0;
+  FileDescriptor lock;  // Keep it until the process has stopped serving.
+};
+
+// Creates the file `path` if it does not exist. If it cannot be read and locked, the ID is a new
+// one, which proves no earlier process's exit.
+MachineId lock_machine_id(const std::filesystem::path& path);
 
 }  // namespace symblock

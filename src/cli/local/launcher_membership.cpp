@@ -7,6 +7,7 @@
 #include "management/command_error.hpp"
 #include "management/node_drain.hpp"
 #include "node/cache_file_removal.hpp"
+#include "node/storage_id.hpp"
 
 namespace symblock {
 namespace {
@@ -97,6 +98,7 @@ void remove_local_nodes(const fs::path& directory, const std::vector<std::string
   for (const LocalNode* node : nodes) {
     if (node->has_cache_file()) require_success(remove_unused_cache_file(node->cache_path));
     fs::remove(node->storage_id_path);
+    fs::remove(get_machine_id_path(node->storage_id_path));
     // An edited cluster file may name a directory that has other contents.
     if (node->data_directory == directory / node->name) fs::remove_all(node->data_directory);
   }

@@ -109,7 +109,9 @@ class ClusterStart {
     if (!is_new_) return;
     for (const LocalNode* node : cluster_.get_nodes()) {
       fs::remove_all(node->data_directory);
+      if (node->storage_id_path.empty()) continue;
       fs::remove(node->storage_id_path);
+      fs::remove(get_machine_id_path(node->storage_id_path));
     }
     for (const char* name : kClusterFileNames) {
       fs::remove(cluster_.get_directory() / name);

@@ -1,0 +1,105 @@
+// The map keeps the last process that may still confirm a former home's requests.
+#include "map/interim_homes.hpp"
+#include "map/pool_replicas.hpp"
+#include "unit/map/map_builder.hpp"
+
+namespace symblock {
+namespace {
+
+class WitnessTest : public testing::Test, public MapBuilder {
+ protected:
+  WitnessTest() {
+    admit_cluster(3);
+    commit([&](MapEditor& editor) {
+      for (auto [id, node] : *get_map().nodes) {
+        node.machine_id = id;
+        editor.put_node(node);
+      }
+    });
+    converge();
+  }
+
+  int try_removal(const std::string& name, bool is_powered_off = false) {
+    return run_transition([&](MapEditor& editor) {
+      return remove_node(editor, name, /*accept_data_loss=*/true, is_powered_off);
+    });
+  }
+
+  int try_replacement(const std::string& name) {
+    Node node = get_node(name);
+    ++node.incarnation;
+    ++node.storage_id;
+    node.machine_id += 100;
+    return admit(node);
+  }
+
+  // Returns the name of the mirror.
+  std::string evict_pair() {
+    const Slice slice = get_map().get_slice(0);
+    home_name_ = get_map().find_node(slice.home->shard.node)->name;
+    std::string mirror_name = get_map().find_node(slice.mirror->shard.node)->name;
+    evict(home_name_);
+    evict(mirror_name);
+    return mirror_name;
+  }
+
+  bool is_slice_served() {
+    converge();
+    return get_map().get_slice(0).home.has_value();
+  }
+
+  std::string get_replica_name(size_t index) {
+    return get_map().find_node(get_map().base_slices[0]->pool_replicas[index].shard.node)->name;
+  }
+
+  std::string home_name_;
+};
+
+TEST_F(WitnessTest, SliceWaitsForTheMirrorOfAReplacedHome) {
+  const std::string mirror_name = evict_pair();
+  ASSERT_EQ(try_replacement(home_name_), 0);
+  EXPECT_FALSE(is_slice_served());
+  EXPECT_EQ(try_replacement(mirror_name), EHOSTUNREACH);
+  EXPECT_EQ(try_removal(mirror_name), EHOSTUNREACH);
+  restart(mirror_name);
+  EXPECT_TRUE(is_slice_served());
+}
+
+TEST_F(WitnessTest, RebootOfOneMachineEndsThePair) {
+  const std::string mirror_name = evict_pair();
+  ASSERT_EQ(try_removal(home_name_), 0);
+  restart(mirror_name, /*has_new_storage=*/true);
+  EXPECT_TRUE(is_slice_served());
+}
+
+TEST_F(WitnessTest, PairThatIsPoweredOffCanBeGivenUp) {
+  const std::string mirror_name = evict_pair();
+  ASSERT_EQ(try_removal(home_name_), 0);
+  EXPECT_EQ(try_removal(mirror_name, /*is_powered_off=*/true), 0);
+  EXPECT_TRUE(is_slice_served());
+}
+
+TEST_F(WitnessTest, HomeThatIsEvictedAfterTheRemovalOfItsMirrorIsAwaited) {
+  const Slice slice = get_map().get_slice(0);
+  const std::string mirror_name = get_map().find_node(slice.mirror->shard.node)->name;
+  const std::string home_name = get_map().find_node(slice.home->shard.node)->name;
+  evict(mirror_name);
+  ASSERT_EQ(try_removal(mirror_name), 0);
+  evict(home_name);
+  EXPECT_FALSE(is_slice_served());
+}
+
+TEST_F(WitnessTest, OnlyOneOfTwoPoolReplicasIsGivenUpWithoutProof) {
+  const std::string first_name = get_replica_name(0);
+  const std::string second_name = get_replica_name(1);
+  commit([&](MapEditor& editor) {
+    for (const char* name : {"p1", "p2", "p3"}) evict_node(editor, get_node(name).id);
+  });
+  ASSERT_EQ(try_replacement(first_name), 0);
+  EXPECT_EQ(try_replacement(second_name), EHOSTUNREACH);
+  EXPECT_EQ(try_removal(second_name), EHOSTUNREACH);
+  restart(second_name, /*has_new_storage=*/true);
+}
+
+}  // namespace
+}  // namespace symblock

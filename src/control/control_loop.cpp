@@ -6,6 +6,7 @@
 #include "control/admission.hpp"
 #include "control/control_context.hpp"
 #include "control/disk_watchdog.hpp"
+#include "control/isolation_monitor.hpp"
 #include "control/map_announcement.hpp"
 #include "control/map_maintainer.hpp"
 #include "control/mark_maintainer.hpp"
@@ -89,6 +90,7 @@ class ControlLoop::Implementation final : private MessageHandler {
     forwarder_.handle_tick();
     if (!update_admission() || context_.get_map() == nullptr) return;
     monitor_.handle_tick();
+    isolation_monitor_.handle_tick();
     slow_monitor_.handle_tick();
     load_collector_.handle_tick();
     maintainer_.handle_tick();
@@ -251,6 +253,7 @@ class ControlLoop::Implementation final : private MessageHandler {
   MapMaintainer maintainer_{context_, load_collector_};
   MarkMaintainer marks_{context_, collector_};
   PeerMonitor monitor_{context_, maintainer_, recorder_};
+  IsolationMonitor isolation_monitor_{context_, monitor_};
   SnapshotPlanner snapshot_planner_{context_, collector_};
   SchedulePlanner schedule_planner_{context_, collector_};
   DiskWatchdog disk_watchdog_{context_, collector_, maintainer_, recorder_};

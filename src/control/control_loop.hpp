@@ -15,6 +15,7 @@
 #include "map/map_store.hpp"
 #include "map/rollback.hpp"
 #include "shard/control_port.hpp"
+#include "shard/map_confirmation.hpp"
 
 namespace symblock {
 
@@ -41,6 +42,7 @@ struct ControlHooks {
   std::function<std::string()> get_resource_shortage = [] { return std::string(); };
   // Returns the CPU time of the shard's thread, which also advances within a batch.
   std::function<Duration(uint32_t shard_index)> get_cpu_time = [](uint32_t) { return Duration(); };
+  MapConfirmation* map_confirmation = nullptr;  // Of a controller's front ends, if it has any.
 };
 
 struct NodeStorage {

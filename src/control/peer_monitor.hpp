@@ -24,6 +24,8 @@ class PeerMonitor {
   void handle_close(NodeId node, bool was_established, int error);
   void report_unresponsive(NodeId node) { detector_.record_shard_report(node); }
   bool probe_liveness(NodeId node, Timestamp time) { return detector_.probe_liveness(node, time); }
+  [[nodiscard]] bool has_suspects() const { return !detector_.list_suspects().empty(); }
+  [[nodiscard]] Duration get_timeout() const { return detector_.get_timeout(); }
   void report_wait(NodeId node, Duration duration);
   void record_latencies(const LinkLatencies& latencies);
 

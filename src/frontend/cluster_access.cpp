@@ -44,10 +44,14 @@ void ClusterAccess::handle_tick() {
 
 void ClusterAccess::maintain_session() {
   const MapPointer map = store_.get_map();
+  const bool is_isolated =
+      options_.map_confirmation != nullptr && options_.map_confirmation->is_isolated();
   if (session_ != nullptr) {
     const Client& client = session_->client;
-    if (map->find_session(client.get_session_id()) != nullptr && !client.is_session_closed())
+    if (map->find_session(client.get_session_id()) != nullptr && !client.is_session_closed() &&
+        !is_isolated) {
       return;
+    }
     record_probe("nbd.session_closed");
     closed_session_id_ = client.get_session_id();
     spdlog::warn("session {:#x} of {:?} was closed; dropping its connections", closed_session_id_,
@@ -56,7 +60,7 @@ void ClusterAccess::maintain_session() {
     session_.reset();
     for (const auto& handle_close : session_close_handlers_) handle_close();
   }
-  if (is_request_pending_ || reactor_.get_time() < retry_time_) return;
+  if (is_isolated || is_request_pending_ || reactor_.get_time() < retry_time_) return;
 
   const Node* owner = nullptr;
   if (!options_.owner_node_name.empty()) {

@@ -12,6 +12,7 @@
 #include "client/client.hpp"
 #include "io/reactor.hpp"
 #include "map/map_store.hpp"
+#include "shard/map_confirmation.hpp"
 
 namespace symblock {
 
@@ -55,6 +56,8 @@ struct FrontEndOptions {
   uint64_t max_connection_bytes = uint64_t{8} << 20;
   uint64_t max_thread_bytes = uint64_t{256} << 20;
   ClientOptions client;
+  // If set, the server has no session, and so no connections, while its controller is isolated.
+  const MapConfirmation* map_confirmation = nullptr;
 
   // One host's share of a thread's memory, if the server has several.
   [[nodiscard]] uint64_t get_max_host_bytes() const { return max_thread_bytes / 4; }

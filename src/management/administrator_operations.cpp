@@ -70,7 +70,7 @@ ClientConfig issue_administrator_key(ClusterConnection& connection, const std::s
 // A deletion closes the connections of its subject, which then could not learn the outcome.
 IssuedKeys apply_administrator_deletion(ClusterConnection& connection, const std::string& name) {
   connection.require_administrator();
-  const MapPointer map = connection.fetch_map();
+  const MapPointer map = connection.fetch_confirmed_map();
   const Administrator* administrator = find_administrator(*map, name);
   const AdministratorId id = administrator != nullptr ? administrator->id : 0;
   if (id != 0 && id == make_client_identity(connection.get_config()).get_administrator_id() &&

@@ -60,8 +60,12 @@ class ClusterConnection {
 
   // Throws CommandError unless the change is committed. Returns a map that includes it.
   MapPointer apply_change(AdminRequest request);
-  // Returns a map that includes every completed change. While etcd is unavailable, it reports a
-  // warning and returns one controller's map. Throws CommandError if no controller answers.
+  // Returns a map that includes every completed change, or throws CommandError.
+  MapPointer fetch_confirmed_map() {
+    return apply_change({.operation = AdminOperation::kFetchMap});
+  }
+  // The same, but while etcd is unavailable, it reports a warning and returns one controller's map.
+  // That may be of a controller that is cut off, so no change may be derived from it.
   MapPointer fetch_map();
   // Returns the newest map received so far, or null.
   [[nodiscard]] MapPointer get_map() const { return group_->store.get_map(); }

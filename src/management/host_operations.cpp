@@ -73,13 +73,13 @@ HostKey issue_host_key(ClusterConnection& connection, const AdminRequest& reques
 
 MarkList apply_host_deletion(ClusterConnection& connection, const AdminRequest& request) {
   connection.require_administrator();
-  MapPointer map = connection.fetch_map();
+  MapPointer map = connection.fetch_confirmed_map();
   const HostId host_id = require_host(*map, request.host_name, {}).id;
   // The cluster checks its connections and queues again, atomically.
   Result<void> result;
   if (!request.detaches_clients) {
     result = wait_for_detachment([&] {
-      map = connection.fetch_map();
+      map = connection.fetch_confirmed_map();
       return check_host_detached(*map, host_id).and_then([&] {
         return check_host_handles(connection, request.host_name);
       });

@@ -102,7 +102,7 @@ MarkList detach_deleted_volumes(ClusterConnection& connection) {
 }
 
 std::string issue_pinned_name(ClusterConnection& connection, const std::string& volume_name) {
-  const MapPointer map = connection.fetch_map();
+  const MapPointer map = connection.fetch_confirmed_map();
   const Volume& volume = require_volume(*map, volume_name, connection.get_host_name());
   const AdminReply reply = require_success(connection.send_request(
       {.operation = AdminOperation::kPinVolume, .name = volume.name, .ids = {volume.id}}));

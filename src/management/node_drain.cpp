@@ -54,7 +54,7 @@ uint64_t sum_copy_rates(const ClusterStatus& status, const std::vector<std::stri
 }
 
 void require_nodes(ClusterConnection& connection, const NodeSelection& nodes) {
-  const MapPointer map = connection.fetch_map();
+  const MapPointer map = connection.fetch_confirmed_map();
   for (const std::string& name : nodes.names) require_node(*map, name, nodes.role);
 }
 
@@ -99,7 +99,7 @@ void resume_nodes(ClusterConnection& connection, const NodeSelection& nodes) {
 
 Node remove_node(ClusterConnection& connection, NodeRole role, const std::string& name,
                  bool accept_data_loss, bool is_powered_off) {
-  Node node = require_node(*connection.fetch_map(), name, role);
+  Node node = require_node(*connection.fetch_confirmed_map(), name, role);
   const Result<AdminReply> reply =
       connection.send_request({.operation = AdminOperation::kRemoveNode,
                                .name = name,

@@ -11,7 +11,7 @@ namespace symblock {
 
 void set_pool_replicas(ClusterConnection& connection, uint32_t replica_count) {
   require_success<UsageError>(check_pool_replica_count(replica_count));
-  connection.fetch_map();
+  connection.fetch_confirmed_map();
   ClusterStatus status = require_success(fetch_status(connection));
   if (replica_count > status.map->settings.pool_replica_count) {
     // A dry run. Its new replicas are partial, so they do not count as stored data.

@@ -188,7 +188,7 @@ void roll_back_volumes(ClusterConnection& connection, const VolumeRollback& roll
 
 void reopen_volumes(ClusterConnection& connection, const VolumeRollback& rollback) {
   connection.require_administrator();
-  const MapPointer map = connection.fetch_map();
+  const MapPointer map = connection.fetch_confirmed_map();
   AdminRequest request{.operation = AdminOperation::kFinishRollback,
                        .names = rollback.names,
                        .rollback_version = map->version};

@@ -49,7 +49,7 @@ Json describe_schedule(const ClusterMap& map, const Schedule& schedule, size_t s
 
 void create_schedule(ClusterConnection& connection, const ScheduleChange& change) {
   connection.require_administrator();
-  const MapPointer map = connection.fetch_map();
+  const MapPointer map = connection.fetch_confirmed_map();
   AdminRequest request = make_schedule_request(AdminOperation::kCreateSchedule, change);
   for (const std::string& name : change.volume_names) {
     request.ids.push_back(require_volume(*map, name).id);

@@ -35,7 +35,7 @@ Json describe_sessions(ClusterConnection& connection) {
 }
 
 Json close_owner_sessions(ClusterConnection& connection, const std::vector<std::string>& patterns) {
-  const MapPointer map = connection.fetch_map();
+  const MapPointer map = connection.fetch_confirmed_map();
   std::set<SessionId> ids;
   for (const std::string& pattern : patterns) {
     // An owner's exact name selects no other owner, even if it has wildcard characters.

@@ -48,7 +48,7 @@ Placement choose_placement(const ClusterMap& map, const Slice& slice, const Slic
 
 Json move_slice(ClusterConnection& connection, const SliceMove& options) {
   const RoutingKey key = parse_routing_key(options.key_text);
-  MapPointer map = connection.fetch_map();
+  MapPointer map = connection.fetch_confirmed_map();
   const Placement target = choose_placement(*map, map->get_slice(key), options);
   map = connection.apply_change(
       {.operation = AdminOperation::kMoveSlice, .ids = {key}, .placement = target});
@@ -56,7 +56,7 @@ Json move_slice(ClusterConnection& connection, const SliceMove& options) {
     return slice.home && get_placement(slice) != target &&
            get_final_placement(*map, slice) == target;
   };
-  for (; is_move_pending(map->get_slice(key)); map = connection.fetch_map()) {
+  for (; is_move_pending(map->get_slice(key)); map = connection.fetch_confirmed_map()) {
     connection.report_progress("Moving the slice. The move continues if this command is ended.");
     std::this_thread::sleep_for(kMovePollInterval);
   }

@@ -133,7 +133,7 @@ Json describe_snapshot_changes(ClusterConnection& connection, const std::string&
 }
 
 void delete_snapshots(ClusterConnection& connection, const SnapshotSelection& selection) {
-  const MapPointer map = connection.fetch_map();
+  const MapPointer map = connection.fetch_confirmed_map();
   const Result<void> result =
       make_snapshot_client(connection).delete_snapshots(selection.names, selection.detaches);
   if (!result && (result.error().code == EBUSY || result.error().code == EAGAIN)) {

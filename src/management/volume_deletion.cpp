@@ -86,7 +86,7 @@ void delete_under_seal(ClusterConnection& connection, const VolumeDeletion& dele
 
 void delete_volumes(ClusterConnection& connection, const VolumeDeletion& deletion) {
   connection.require_administrator();
-  const MapPointer map = connection.fetch_map();
+  const MapPointer map = connection.fetch_confirmed_map();
   AdminRequest request{.operation = AdminOperation::kDeleteVolumes,
                        .names = deletion.names,
                        .accept_data_loss = deletion.accept_data_loss,

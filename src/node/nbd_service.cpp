@@ -10,7 +10,8 @@ namespace symblock {
 
 Result<std::unique_ptr<NbdService>> NbdService::start(const ClusterConfig& config,
                                                       const NbdConfig& nbd, const std::string& name,
-                                                      uint64_t incarnation, MapStore& store) {
+                                                      uint64_t incarnation, MapStore& store,
+                                                      const MapConfirmation* confirmation) {
   return start(FrontEndOptions{.cluster_id = config.cluster_id,
                                .control_endpoints = make_client_config(config).controller_endpoints,
                                .owner_name = name,
@@ -18,7 +19,8 @@ Result<std::unique_ptr<NbdService>> NbdService::start(const ClusterConfig& confi
                                .owner_incarnation = incarnation,
                                .credential = config.credential,
                                .client_hosts = config.nbd_hosts,
-                               .trusts_loopback = config.trusts_loopback_nbd},
+                               .trusts_loopback = config.trusts_loopback_nbd,
+                               .map_confirmation = confirmation},
                nbd, store, kFrontEndReactorOptions);
 }
 

@@ -16,10 +16,11 @@ class VhostService;
 class NbdService {
  public:
   // `name` is the agent's or the controller's, and `incarnation` is 0 for an agent. `store`
-  // outlives the service.
+  // and a controller's `confirmation` outlive the service.
   static Result<std::unique_ptr<NbdService>> start(const ClusterConfig& config,
                                                    const NbdConfig& nbd, const std::string& name,
-                                                   uint64_t incarnation, MapStore& store);
+                                                   uint64_t incarnation, MapStore& store,
+                                                   const MapConfirmation* confirmation = nullptr);
 
   // Starts the agent of the host, or the administrator, whose client file `config` is.
   static Result<std::unique_ptr<NbdService>> start(const ClientConfig& config, const NbdConfig& nbd,

@@ -156,6 +156,10 @@ void NodeRuntime::create_control_loop() {
           [this] {
             if (start_scrub_) start_scrub_();
           }};
+  if (const ControllerConfig* controller = find_config(config_.controllers, node_.name);
+      controller != nullptr && (controller->nbd || controller->nvme)) {
+    hooks.map_confirmation = &map_confirmation_;
+  }
   hooks.get_resource_shortage = get_recent_resource_shortage;
   hooks.get_cpu_time = [this](uint32_t index) { return shard_threads_[index]->read_cpu_time(); };
   control_thread_->run_and_wait([&] {

@@ -53,6 +53,7 @@ class NodeRuntime {
   [[nodiscard]] const ThreadGroup& get_copy_threads() const { return copy_threads_; }
   [[nodiscard]] MapWriter& get_map_writer() { return map_writer_; }
   [[nodiscard]] MapStore& get_map_store() { return store_; }
+  [[nodiscard]] MapConfirmation& get_map_confirmation() { return map_confirmation_; }
   [[nodiscard]] ShardMetrics& get_metrics(uint32_t shard_index) { return metrics_[shard_index]; }
   [[nodiscard]] Identity get_identity(uint32_t shard_index) const;
   [[nodiscard]] Endpoint get_endpoint(uint32_t shard_index) const;
@@ -78,6 +79,7 @@ class NodeRuntime {
   FileDescriptor directory_lock_;
   FileDescriptor machine_lock_;
   MapStore store_;
+  MapConfirmation map_confirmation_;
   MapWriter map_writer_;
   bool has_served_ = false;
   std::vector<ShardMetrics> metrics_;

@@ -8,7 +8,8 @@ namespace symblock {
 
 Result<std::unique_ptr<NvmeService>> NvmeService::start(const ClusterConfig& config,
                                                         const ControllerConfig& controller,
-                                                        uint64_t incarnation, MapStore& store) {
+                                                        uint64_t incarnation, MapStore& store,
+                                                        MapConfirmation& confirmation) {
   const NvmeConfig& nvme = *controller.nvme;
   auto threads = start_thread_group("nvme", nvme.thread_count, kFrontEndReactorOptions);
   if (!threads) return tl::unexpected(threads.error());
@@ -25,7 +26,7 @@ Result<std::unique_ptr<NvmeService>> NvmeService::start(const ClusterConfig& con
     service->gateways_[index] = std::make_unique<nvme::Gateway>(
         reactor, store,
         nvme::GatewayOptions{options, static_cast<uint16_t>(index),
-                             static_cast<uint16_t>(nvme.thread_count)});
+                             static_cast<uint16_t>(nvme.thread_count), &confirmation});
     return Result<void>();
   };
   return run_on_threads(service->threads_, create_gateway)

@@ -11,10 +11,11 @@ namespace symblock {
 // A controller's NVMe/TCP target, with its threads and its listener.
 class NvmeService {
  public:
-  // `controller.nvme` is set. `store` outlives the service.
+  // `controller.nvme` is set. `store` and `confirmation` outlive the service.
   static Result<std::unique_ptr<NvmeService>> start(const ClusterConfig& config,
                                                     const ControllerConfig& controller,
-                                                    uint64_t incarnation, MapStore& store);
+                                                    uint64_t incarnation, MapStore& store,
+                                                    MapConfirmation& confirmation);
   // Returns one entry per thread.
   [[nodiscard]] std::vector<const RequestMetrics*> list_metrics();
 

@@ -120,14 +120,15 @@ Result<void> run_controller_shards(
   Result<std::unique_ptr<NbdService>> nbd;
   if (controller.nbd) {
     nbd = NbdService::start(config, *controller.nbd, controller.name,
-                            runtime.get_identity(0).incarnation, runtime.get_map_store());
+                            runtime.get_identity(0).incarnation, runtime.get_map_store(),
+                            &runtime.get_map_confirmation());
     if (!nbd) return tl::unexpected(nbd.error());
     runtime.set_nbd_metrics((*nbd)->list_metrics());
   }
   Result<std::unique_ptr<NvmeService>> nvme;
   if (controller.nvme) {
     nvme = NvmeService::start(config, controller, runtime.get_identity(0).incarnation,
-                              runtime.get_map_store());
+                              runtime.get_map_store(), runtime.get_map_confirmation());
     if (!nvme) return tl::unexpected(nvme.error());
     runtime.set_nvme_metrics((*nvme)->list_metrics());
   }

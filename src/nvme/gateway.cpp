@@ -71,13 +71,23 @@ void Gateway::handle_map() {
                                                                  options_.thread_index * id_count),
                     .controller_id_count = id_count,
                     .find_host = std::bind_front(&Gateway::find_host, this),
-                    .open_io = std::bind_front(&Gateway::open_io, this)});
+                    .open_io = std::bind_front(&Gateway::open_io, this),
+                    .request_confirmation = std::bind_front(&Gateway::request_confirmation, this)});
+}
+
+std::function<bool()> Gateway::request_confirmation() {
+  MapConfirmation* confirmation = options_.map_confirmation;
+  if (confirmation == nullptr) return nullptr;
+  return [this, confirmation, number = confirmation->request_confirmation()] {
+    return confirmation->is_confirmed(number) && map_ == store_.get_map();
+  };
 }
 
 Result<HostView> Gateway::find_host(const std::string& host_nqn, const std::string& address) {
   // The map of an evicted controller may be old, and must not refuse a host for good.
   const Node* node = find_own_node();
   if (node == nullptr) return make_error(EAGAIN, "this controller is not up");
+  if (is_isolated_) return make_error(EAGAIN, "this controller is cut off from the cluster");
   const auto id = host_ids_.find(host_nqn);
   if (id == host_ids_.end()) return make_error(EACCES, "no host has that NQN");
   return make_host_view(*map_, *node, options_.front_end.credential, *map_->find_host(id->second),
@@ -104,6 +114,9 @@ void Gateway::resume_executors() {
 }
 
 void Gateway::handle_tick() {
+  const bool is_isolated =
+      options_.map_confirmation != nullptr && options_.map_confirmation->is_isolated();
+  if (std::exchange(is_isolated_, is_isolated) != is_isolated && target_) target_->refresh_views();
   // A blocked host's attempts to open a session would never end.
   std::erase_if(hosts_, [this](const auto& entry) {
     return !entry.second.cluster.has_session() && VolumeView(*map_, entry.first).is_blocked();

@@ -17,6 +17,9 @@ struct GatewayOptions {
   // The threads divide the controller's lease of IDs.
   uint16_t thread_index = 0;
   uint16_t thread_count = 1;
+  // If null, the map counts as confirmed. It is not the one of `front_end`, because a host keeps
+  // its session while the controller is isolated, and so returns without etcd.
+  MapConfirmation* map_confirmation = nullptr;
 };
 
 class Gateway {
@@ -43,6 +46,7 @@ class Gateway {
   void handle_map();
   void handle_tick();
   void resume_executors();
+  std::function<bool()> request_confirmation();
   Result<HostView> find_host(const std::string& host_nqn, const std::string& address);
   IoHandler* open_io(const HostView& view, IoHandler::Callbacks callbacks);
 
@@ -58,6 +62,7 @@ class Gateway {
   std::unordered_map<std::string, HostId> host_ids_;  // Of map_, by NQN.
   std::map<std::string, HostEntry> hosts_;            // By name.
   std::optional<Target> target_;
+  bool is_isolated_ = false;
   bool has_reported_missing_lease_ = false;
   std::unique_ptr<Registration> map_subscription_;
   std::unique_ptr<Registration> batch_hook_;

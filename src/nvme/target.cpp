@@ -14,13 +14,21 @@ namespace {
 // Per LogLimiter::kInterval, so that a client cannot flood the log.
 constexpr uint32_t kMaxWarningCount = 20;
 
+bool starts_scan(const Command& command) {
+  return command.opcode == nvme_admin_identify &&
+         static_cast<uint8_t>(command.dword10) == NVME_IDENTIFY_CNS_NS_ACTIVE_LIST;
+}
+
 }  // namespace
 
 Target::Target(Reactor& reactor, TargetOptions options)
     : reactor_(reactor),
       options_(std::move(options)),
       timer_(reactor.add_timer(kKeepAliveGranularity, [this] { check_timeouts(); })),
-      batch_hook_(reactor.add_batch_hook([this] { enable_controllers(); })) {}
+      batch_hook_(reactor.add_batch_hook([this] {
+        enable_controllers();
+        continue_scans();
+      })) {}
 
 void Target::accept_connection(std::unique_ptr<Connection> connection) {
   if (new_queues_.size() >= options_.max_unconnected_count) promote_new_queues();
@@ -111,6 +119,13 @@ void Target::handle_admin_command(AssociationEntry& entry, const Command& comman
   const Association& association = entry.association;
   // An association that has ended is only kept for the host's last property commands.
   if (!association.has_ended()) entry.keep_alive_time = reactor_.get_time();
+  if (entry.io != nullptr && starts_scan(command)) {
+    if (auto is_confirmed = options_.request_confirmation()) {
+      pending_scans_.emplace(association.get_identity().id,
+                             PendingScan{command, std::move(is_confirmed)});
+      return;
+    }
+  }
   if (association.get_identity().is_discovery || !association.is_enabled_by(command)) {
     return execute_admin_command(entry, command);
   }
@@ -144,6 +159,20 @@ void Target::enable_controllers() {
       if (entry.io == nullptr) return false;
     }
     execute_admin_command(entry, command);
+    return true;
+  });
+}
+
+void Target::continue_scans() {
+  std::erase_if(pending_scans_, [this](const auto& pending) {
+    AssociationEntry& entry = associations_.at(pending.first);
+    // After a status with DNR, Linux would identify every possible namespace ID.
+    if (entry.association.has_ended()) {
+      entry.queues[0]->send_response(pending.second.command.id, {NVME_SC_INTERNAL});
+      return true;
+    }
+    if (!pending.second.is_confirmed()) return false;
+    execute_admin_command(entry, pending.second.command);
     return true;
   });
 }
@@ -185,6 +214,7 @@ void Target::handle_queue_end(Queue& queue) {
   end_io(entry);
   if (queue.get_id() != 0) return;
   pending_enables_.erase(*id);
+  pending_scans_.erase(*id);
   associations_.erase(*id);
 }
 

@@ -27,6 +27,9 @@ struct TargetOptions {
   // Runs when a host enables a controller, and again after each batch while it returns null. The
   // handler stays valid until its `end`.
   std::function<IoHandler*(const HostView& view, IoHandler::Callbacks callbacks)> open_io;
+  // Runs when a host starts a scan of its namespaces, whose sizes it then keeps. The scan waits
+  // until the result is null or returns true, which means that the views are as new as the scan.
+  std::function<std::function<bool()>()> request_confirmation = [] { return nullptr; };
   // For a connection that has not connected and authenticated or has had a fatal error, and for
   // open_io.
   Duration connect_timeout = std::chrono::seconds(10);
@@ -75,6 +78,12 @@ class Target final : private Queue::Handler {
     Timestamp deadline{};
   };
 
+  // An Identify command for the list of namespaces, with which each scan starts.
+  struct PendingScan {
+    Command command;
+    std::function<bool()> is_confirmed;
+  };
+
   void handle_command(Queue& queue, const Command& command, ByteSpan data) override;
   tl::expected<void, FatalError> handle_host_data(Queue& queue, const Pdu& pdu) override;
   void handle_drain(Queue& queue) override;
@@ -98,6 +107,7 @@ class Target final : private Queue::Handler {
                           ByteSpan data);
   void handle_admin_command(AssociationEntry& entry, const Command& command);
   void enable_controllers();
+  void continue_scans();
   void check_timeouts();
   void check_association_timeouts(AssociationEntry& entry);
 
@@ -109,10 +119,11 @@ class Target final : private Queue::Handler {
 
   Reactor& reactor_;
   const TargetOptions options_;
-  std::list<QueueEntry> new_queues_;                   // Oldest first.
-  std::list<QueueEntry> queues_;                       // Each has joined an association.
-  std::map<uint16_t, AssociationEntry> associations_;  // By controller ID.
-  std::map<uint16_t, PendingEnable> pending_enables_;  // By controller ID.
+  std::list<QueueEntry> new_queues_;                    // Oldest first.
+  std::list<QueueEntry> queues_;                        // Each has joined an association.
+  std::map<uint16_t, AssociationEntry> associations_;   // By controller ID.
+  std::map<uint16_t, PendingEnable> pending_enables_;   // By controller ID.
+  std::multimap<uint16_t, PendingScan> pending_scans_;  // By controller ID.
   uint16_t next_controller_index_ = 0;
   uint32_t warning_count_ = 0;  // In the current interval of the limiter.
   LogLimiter warning_limiter_;

@@ -32,7 +32,9 @@ class TestNode {
               .get_busy_time = [this](uint32_t) { return shard_busy_time; },
               .start_scrub = [this] { ++metrics.pool_scrub_count; },
               .get_resource_shortage = [this] { return resource_shortage; },
-              .get_cpu_time = [this](uint32_t) { return shard_cpu_time; }}) {
+              .get_cpu_time = [this](uint32_t) { return shard_cpu_time; },
+              .map_confirmation =
+                  node.role == NodeRole::kController ? &map_confirmation : nullptr}) {
     SYMBLOCK_CHECK(store.apply_update(saved_map));
     SYMBLOCK_CHECK(loop.start({.id = node.storage_id}));
     timer_ = reactor.add_timer(20ms, [this] { run_shard(); });
@@ -42,6 +44,7 @@ class TestNode {
   simulation::SimulatedReactor& reactor;
   MapStore store;
   ShardMetrics metrics;
+  MapConfirmation map_confirmation;
   std::optional<Error> fatal_error;
   std::string resource_shortage;
   bool is_shard_hung = false;

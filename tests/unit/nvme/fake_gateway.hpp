@@ -13,7 +13,8 @@ struct FakeGateway {
   static constexpr uint32_t kFirstId = 1;
   static constexpr uint32_t kSecondId = 2;
 
-  explicit FakeGateway(uint64_t volume_size) {
+  explicit FakeGateway(uint64_t volume_size, MapConfirmation* confirmation = nullptr)
+      : map_confirmation(confirmation) {
     cluster.create_volume("first", volume_size);
     cluster.create_volume("second", volume_size);
     edit_map([](MapEditor& editor) {
@@ -43,13 +44,15 @@ struct FakeGateway {
   simulation::Process process{world, endpoint.host};
   Reactor& reactor = process.add_reactor();
   MapStore store;
+  MapConfirmation* const map_confirmation;
   Gateway gateway{reactor,
                   store,
-                  {{.cluster_id = fake::kClusterId,
-                    .control_endpoints = cluster.get_control_endpoints(),
-                    .owner_name = "gateway",
-                    .owner_node_name = "controller-1",
-                    .owner_incarnation = 1}}};
+                  {.front_end = {.cluster_id = fake::kClusterId,
+                                 .control_endpoints = cluster.get_control_endpoints(),
+                                 .owner_name = "gateway",
+                                 .owner_node_name = "controller-1",
+                                 .owner_incarnation = 1},
+                   .map_confirmation = map_confirmation}};
   std::unique_ptr<Registration> listener =
       reactor.listen(endpoint, std::bind_front(&Gateway::accept_connection, &gateway)).value();
   simulation::Process host_process{world, "127.0.0.1"};

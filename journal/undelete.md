@@ -45,4 +45,4 @@ A held snapshot needs no rule, because it prevents the deletion.
 
 A full shard refused writes with `ENOSPC` until it had the map version with the deletion, which could be after the command's reply.
 The controller now queries all pool nodes before it replies. A node adopts the sender's map version before it answers, and a silent one delays the reply by at most half the failure timeout.
-The barrier of a fence was not used, because it waits while a slice is offline. Rule: `control.announce_deletion`. Test: `Undelete.DeletionReturnsOnceThePoolNodesKnowOfIt`.
+The barrier of a fence was not used at first, because it waits while a slice is offline. It [proved necessary](old-handles.md), and has replaced that query: a home's request brings the pool its map version. Test: `Undelete.DeletionReturnsOnceThePoolNodesKnowOfIt`.

@@ -23,8 +23,8 @@ AdminOperationTraits get_operation_traits(AdminOperation operation) {
     case kCloneVolumes:        return {"volume clone", kOperator, kNoHost, kUnfenced, kUnchecked};
     case kResizeVolume:        return {"volume resize", kOperator, kNoHost, kUnfenced, kNamedVolumeId};
     case kRenameVolume:        return {"volume rename", kOperator, kNoHost, kUnfenced, kNamedVolumeId};
-    case kDeleteVolumes:       return {"volume delete", kOperator, kNoHost, kUnfenced, kVolumeIds};
-    case kAcceptLoss:          return {"recover", kAdministrator, kNoHost, kUnfenced, kSendersMap};
+    case kDeleteVolumes:       return {"volume delete", kOperator, kNoHost, kAdopted, kVolumeIds};
+    case kAcceptLoss:          return {"recover", kAdministrator, kNoHost, kEnclosed, kSendersMap};
     case kStopCluster:         return {"cluster stop", kAdministrator, kNoHost, kUnfenced, kUnchecked};
     case kResumeCluster:       return {"cluster resume", kAdministrator, kNoHost, kUnfenced, kFetchedMap};
     case kUpgradeCluster:      return {"cluster upgrade", kAdministrator, kNoHost, kUnfenced, kUnchecked};
@@ -39,12 +39,12 @@ AdminOperationTraits get_operation_traits(AdminOperation operation) {
     case kListOpenVolumes:     return {"", kViewer, kNoHost, kUnfenced, kUnchecked};
     case kSealVolumes:         return {"", kOperator, kNoHost, kAwaited, kVolumeIds};
     case kUnsealVolumes:       return {"", kOperator, kNoHost, kUnfenced, kUnchecked};
-    case kDeleteSealedVolumes: return {"volume delete", kOperator, kNoHost, kUnfenced, kVolumeIds};
+    case kDeleteSealedVolumes: return {"volume delete", kOperator, kNoHost, kAdopted, kVolumeIds};
     case kPauseBalancer:       return {"balancer pause", kAdministrator, kNoHost, kUnfenced, kUnchecked};
     case kResumeBalancer:      return {"balancer resume", kAdministrator, kNoHost, kUnfenced, kUnchecked};
     case kMoveSlice:           return {"slice move", kAdministrator, kNoHost, kUnfenced, kUnchecked};
     case kSetPoolReplicas:     return {"pool set", kAdministrator, kNoHost, kUnfenced, kFetchedMap};
-    case kUndeleteVolume:      return {"volume undelete", kOperator, kNoHost, kUnfenced, kSendersMap};
+    case kUndeleteVolume:      return {"volume undelete", kOperator, kNoHost, kEnclosed, kSendersMap};
     case kPurgeVolumes:        return {"volume purge", kAdministrator, kNoHost, kUnfenced, kSendersMap};
     case kCreateHost:          return {"host create", kOperator, kNoHost, kUnfenced, kUnchecked};
     case kRekeyHost:           return {"host rekey", kOperator, kNoHost, kAwaited, kFetchedMap};
@@ -63,7 +63,7 @@ AdminOperationTraits get_operation_traits(AdminOperation operation) {
     case kHoldSnapshots:       return {"snapshot hold", kOperator, kNoHost, kUnfenced, kUnchecked};
     case kReleaseSnapshots:    return {"snapshot release", kOperator, kNoHost, kUnfenced, kSendersMap};
     case kBeginRollback:       return {"volume rollback", kOperator, kNoHost, kUnfenced, kSendersMap};
-    case kFinishRollback:      return {"volume reopen", kOperator, kNoHost, kUnfenced, kUnchecked};
+    case kFinishRollback:      return {"volume reopen", kOperator, kNoHost, kEnclosed, kUnchecked};
     case kCreateSchedule:      return {"schedule create", kOperator, kNoHost, kUnfenced, kVolumeIds};
     case kSetSchedule:         return {"schedule set", kOperator, kNoHost, kUnfenced, kFetchedMap};
     case kDeleteSchedule:      return {"schedule delete", kOperator, kNoHost, kUnfenced, kFetchedMap};

@@ -11,8 +11,15 @@ namespace symblock {
 // Whether hosts may send the operation.
 enum class AdminSender : uint8_t { kNoHost, kAnyHost };
 
-// Whether the reply waits until the writes that the request forbids have finished or been undone.
-enum class Fencing : uint8_t { kUnfenced, kAwaited };
+// What a request waits for, because a home that is cut off may still serve with an older map.
+enum class Fencing : uint8_t {
+  kUnfenced,
+  kAwaited,  // The reply waits until the writes that it forbids have finished or been undone.
+  // For requests that invalidate handles. Homes order those handles' unfinished writes themselves.
+  kAdopted,  // The reply waits until every slice's home has adopted the change.
+  // It also opens volumes for new handles, so even the change waits until every home is current.
+  kEnclosed,
+};
 
 // What keeps a delayed request from undoing a change that its sender has not seen.
 // control/admin_transition.cpp has the check of each operation, and control/request_order.hpp one

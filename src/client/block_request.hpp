@@ -26,6 +26,8 @@ struct VolumeHandle {
   // If not 0, the cut of an earlier snapshot. A query then marks the blocks that were written or
   // trimmed between the two.
   MapVersion base_cut_version = 0;
+  // The user has had a flush's error for the writes that were damaged up to this map version.
+  MapVersion reported_damage_version = 0;
 };
 
 enum class RequestType : uint8_t {

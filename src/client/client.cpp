@@ -367,7 +367,7 @@ class Client::Implementation final : private RouterHandler,
         std::max(std::min(flush.volume.open_version, flush.volume.earlier_open_version),
                  is_library_ ? get_opening_version(router_.get_session_id()) : 0);
     if ((error != 0 && error != EIO) || volume == nullptr ||
-        volume->damage_version <= open_version) {
+        volume->damage_version <= std::max(open_version, flush.volume.reported_damage_version)) {
       return error;
     }
     MapVersion& reported_version =

@@ -31,6 +31,28 @@ std::vector<NodeId> list_reporting_nodes(const ClusterMap& map) {
   return ids;
 }
 
+// A repetition of the grant finds the same revocation, and so waits too.
+bool has_ended_snapshot_access(const ClusterMap& map, const AdminRequest& grant_request) {
+  const Host* host = map.find_host(grant_request.host_name);
+  return host != nullptr && std::ranges::any_of(grant_request.names, [&](const std::string& name) {
+           const Volume* volume = map.find_volume(name);
+           const Grant* grant = volume == nullptr ? nullptr : host->find_grant(volume->id);
+           return grant != nullptr && !grant->allows_snapshots &&
+                  std::ranges::any_of(volume->revocations, [&](const Revocation& revocation) {
+                    return revocation.host_id == host->id &&
+                           revocation.version >= grant->since_version;
+                  });
+         });
+}
+
+// Whether the reply to `request`, which `map` includes, waits until every home has adopted it.
+bool needs_adoption(const ClusterMap& map, const AdminRequest& request) {
+  const Fencing fencing = get_operation_traits(request.operation).fencing;
+  return fencing == Fencing::kAdopted || fencing == Fencing::kEnclosed ||
+         (request.operation == AdminOperation::kGrantVolumes &&
+          has_ended_snapshot_access(map, request));
+}
+
 // Returns nothing while a volume that has become write-through may still be dirty.
 std::optional<AdminReply> find_policy_outcome(const ClusterMap& map, const AdminRequest& request) {
   bool is_destaging = false;
@@ -135,6 +157,13 @@ void AdminService::enqueue_change(ChannelId channel_id, const Identity& sender,
   if (request.operation == AdminOperation::kCreateSnapshots &&
       is_rule_enabled("control.refuse_snapshot_in_full_pool")) {
     return check_pool_space(requests_.back());
+  }
+  if (get_operation_traits(request.operation).fencing == Fencing::kEnclosed &&
+      check_admin_role(*context_.get_map(), request.sender_id, get_required_role(request)) &&
+      is_rule_enabled("control.fence_before_opening")) {
+    requests_.back().precondition.reset();
+    requests_.back().prior_fence_version = context_.get_map()->version;
+    return;
   }
   needs_proposal_ = true;
   propose_requests();
@@ -364,6 +393,7 @@ std::optional<AdminReply> AdminService::find_outcome(PendingRequest& request) {
   }
   const Receipt* receipt = map.find_receipt(request.envelope.token);
   if (receipt == nullptr) {
+    check_prior_fence(request);
     if (!is_receipt_expired(map, request.envelope)) return std::nullopt;
     record_probe("control.receipt_expired");
     return AdminReply{.error = {ESTALE, "the outcome of the request is no longer known"},
@@ -381,10 +411,8 @@ std::optional<AdminReply> AdminService::find_outcome(PendingRequest& request) {
         std::min(awaited_fenced_version_.value_or(map.version), receipt->version);
     return std::nullopt;
   }
-  if ((operation == AdminOperation::kDeleteVolumes ||
-       operation == AdminOperation::kDeleteSealedVolumes) &&
-      receipt->error.code == 0 && is_rule_enabled("control.announce_deletion") &&
-      !is_deletion_announced(request)) {
+  if (receipt->error.code == 0 && needs_adoption(map, request.envelope.request) &&
+      is_rule_enabled("control.fence_old_handles") && !poll_adoption(receipt->version)) {
     return std::nullopt;
   }
   if (operation == AdminOperation::kCreateAdministrator && receipt->error.code == 0) {
@@ -414,17 +442,18 @@ std::optional<AdminReply> AdminService::find_outcome(PendingRequest& request) {
   return AdminReply{.error = receipt->error, .first_id = receipt->first_id};
 }
 
-// A full pool shard refuses writes until it knows that it can purge a volume. A node adopts the
-// sender's map version before it answers a query, and a silent node only costs the query's timeout.
-bool AdminService::is_deletion_announced(PendingRequest& request) {
-  if (request.is_announced == nullptr) {
-    request.is_announced = std::make_shared<bool>(false);
-    collector_.collect_metrics(
-        list_up_node_ids(*context_.get_map(), NodeRole::kPool),
-        [is_announced = request.is_announced](const auto&) { *is_announced = true; }, {},
-        kMaxQueryWait);
-  }
-  return *request.is_announced;
+bool AdminService::poll_adoption(MapVersion version) {
+  if (fence_tracker_.is_adopted(version)) return true;
+  awaited_fenced_version_ = std::min(awaited_fenced_version_.value_or(version), version);
+  return false;
+}
+
+void AdminService::check_prior_fence(PendingRequest& request) {
+  if (request.prior_fence_version == 0 || !poll_adoption(request.prior_fence_version)) return;
+  request.prior_fence_version = 0;
+  request.precondition.emplace();
+  needs_proposal_ = true;
+  propose_requests();
 }
 
 // A pool node without an exact record may have to wait for the others after a power failure.

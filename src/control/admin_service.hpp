@@ -38,7 +38,7 @@ class AdminService {
     std::optional<Timestamp> record_deadline{};
     MapVersion checked_version = 0;  // The last one in which a snapshot request was in progress.
     std::optional<Result<void>> precondition{std::in_place};  // Unset while it is being checked.
-    std::shared_ptr<bool> is_announced{};  // For a deletion. Null before its commit.
+    MapVersion prior_fence_version = 0;  // If not 0, `precondition` waits for its adoption.
   };
 
   Result<void> admit_request(const Identity& peer, AdminRequest& request);
@@ -55,7 +55,9 @@ class AdminService {
   void check_pool_space(PendingRequest& request);
   void propose_requests();
   std::optional<AdminReply> find_outcome(PendingRequest& request);
-  bool is_deletion_announced(PendingRequest& request);
+  // Returns whether every home has adopted `version`, and otherwise has the next tick ask them.
+  bool poll_adoption(MapVersion version);
+  void check_prior_fence(PendingRequest& request);
   void poll_sequence_records();
   void await_unstaged_writes();
 

@@ -20,6 +20,8 @@ class FenceTracker {
                    MapVersion awaited_version);
   // `request` was committed in `version`. Writes that it does not concern may be unfinished.
   [[nodiscard]] bool has_taken_effect(const AdminRequest& request, MapVersion version) const;
+  // Whether no home can answer with a map that is older than `version`.
+  [[nodiscard]] bool is_adopted(MapVersion version) const { return version <= fenced_version_; }
 
  private:
   [[nodiscard]] bool is_in_scope(const AdminRequest& request, const RevokedWrite& write) const;

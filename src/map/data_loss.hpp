@@ -87,4 +87,9 @@ constexpr bool is_opened_before_recovery(const Volume& volume, MapVersion open_v
   return open_version < volume.recovery_version;
 }
 
+// The same for a handle of one of its snapshots, which only a deletion of the volume invalidates.
+constexpr bool is_opened_before_undeletion(const Volume& volume, MapVersion open_version) {
+  return open_version < volume.undeletion_version;
+}
+
 }  // namespace symblock

@@ -84,6 +84,7 @@ Result<void> undelete_volume(MapEditor& editor, VolumeId id, const std::string& 
     volume.deletion_time = 0;
     if (is_rule_enabled("map.undeletion_invalidates_handles"))
       volume.recovery_version = map.version;
+    if (map.settings.cluster_version >= kClusterVersion5) volume.undeletion_version = map.version;
     return check_volume(volume)
         .and_then([&] { return check_names_unreserved(map, {&name, 1}, id); })
         .map([&] { editor.put_volume(volume); });

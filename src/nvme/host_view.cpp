@@ -55,10 +55,12 @@ Result<HostView> make_host_view(const ClusterMap& map, const Node& node,
     const Volume* volume = map.find_volume(grant.volume_id);
     if (volume == nullptr || grant.namespace_id == 0) continue;
     view.namespaces[grant.namespace_id] = {
-        volume->id, volume->size, grant.is_writable,
-        std::max(grant.namespace_version, grant.reported_damage_version),
-        precedes_volume_tags(map, *volume) ? map.settings.cluster_id
-                                           : get_volume_tag(map, *volume)};
+        volume->id,
+        volume->size,
+        grant.is_writable,
+        grant.namespace_version,
+        precedes_volume_tags(map, *volume) ? map.settings.cluster_id : get_volume_tag(map, *volume),
+        grant.reported_damage_version};
   }
   return view;
 }

@@ -59,7 +59,8 @@ void IoExecutor::handle_command(Queue& queue, const Command& command, ByteSpan d
                          .volume = {.id = entry->volume_id,
                                     .size = entry->size,
                                     .open_version = entry->open_version,
-                                    .handle_id = writer_.get_id()},
+                                    .handle_id = writer_.get_id(),
+                                    .reported_damage_version = entry->reported_damage_version},
                          .needs_read_admission = command.opcode == nvme_cmd_read};
   data = data.first(std::min<size_t>(data.size(), get_data_size(command)));
   if (try_start_command(waiting, data)) return;
@@ -199,7 +200,11 @@ void IoExecutor::send_completed_reads(QueueState& state) {
 void IoExecutor::add_damage_report(const IoRequest& flush) {
   const MapPointer map = cluster_.get_session()->context.store.get_map();
   const Volume* volume = map->find_volume(flush.volume.id);
-  if (volume == nullptr || volume->damage_version <= flush.volume.open_version) return;
+  if (volume == nullptr ||
+      volume->damage_version <=
+          std::max(flush.volume.open_version, flush.volume.reported_damage_version)) {
+    return;
+  }
   QueueState& state = get_state(*flush.queue);
   state.damage_reports.push_back(
       {flush.command.namespace_id, volume->damage_version, state.command_count});

@@ -18,10 +18,11 @@ struct Namespace {
   VolumeId volume_id = 0;
   uint64_t size = 0;
   bool is_writable = false;
-  // The ID is valid in this map version, and the host needs no flush error for earlier damage. A
-  // host's device outlasts its associations, so all of them use this as VolumeHandle::open_version.
+  // The map version that assigned the ID. A host's device outlasts its associations, so all of them
+  // use this as VolumeHandle::open_version.
   MapVersion open_version = 0;
-  uint64_t uuid_tag = 0;  // The part of the UUID that is not the volume's ID.
+  uint64_t uuid_tag = 0;                   // The part of the UUID that is not the volume's ID.
+  MapVersion reported_damage_version = 0;  // As in Grant.
 
   friend bool operator==(const Namespace&, const Namespace&) = default;
 };

@@ -51,6 +51,9 @@ IoStatus check_snapshot_read(const HomeContext& home, const IoRequest& header) {
   if (!has_cuts(map.get_cuts(header.volume_id), header.cut_version, base_cut_version)) {
     return IoStatus::kNoVolume;
   }
+  if (is_opened_before_undeletion(*map.find_volume(header.volume_id), header.open_version)) {
+    return IoStatus::kDataLost;
+  }
   const BaseSlice& base = home.get_base_slice();
   if ((is_snapshot_range_lost(base,
                               base_cut_version != 0 ? base_cut_version : header.cut_version) ||

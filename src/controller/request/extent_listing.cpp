@@ -120,7 +120,10 @@ class VolumeListing final : public Listing {
 
   // A replica lists every extent of a snapshot's lost range.
   [[nodiscard]] bool is_readable(const ClusterMap& map, const Volume& volume) const {
-    if (request.cut_version != 0) return is_snapshot_durable(map, volume.id, request.cut_version);
+    if (request.cut_version != 0) {
+      return is_snapshot_durable(map, volume.id, request.cut_version) &&
+             !is_opened_before_undeletion(volume, request.open_version);
+    }
     return !has_unaccepted_loss(map, volume) &&
            !is_opened_before_recovery(volume, request.open_version);
   }

@@ -283,6 +283,12 @@ bool PromiseChecker::is_snapshot_error_justified(const HostRequest& request) con
   if (request.error == ENODEV) {
     return !is_snapshot_durable(*map, handle.id, handle.cut_version) || was_volume_deleted(request);
   }
+  const auto invalidates_handle = [&](const MapPointer& later_map) {
+    const Volume* volume = later_map->find_volume(handle.id);
+    return volume != nullptr && is_opened_before_undeletion(*volume, handle.open_version);
+  };
+  if (std::ranges::any_of(get_maps_since(request.host_map_version), invalidates_handle))
+    return true;
   return std::ranges::any_of(get_touched_blocks(request.offset, request.length), [&](auto block) {
     return damaged_blocks_.contains({handle.id, block}) ||
            is_snapshot_range_lost(map->get_base_slice(get_routing_key(handle.id, block)),

@@ -159,7 +159,7 @@ TEST(Undelete, DeletionReturnsOnceThePoolNodesKnowOfIt) {
     scenario.write(0, 0, 8);
     scenario.finish_scenario();
   };
-  run_scenario("control.announce_deletion", script, make_undelete_space_options());
+  run_scenario("control.fence_old_handles", script, make_undelete_space_options());
 }
 
 // The clone has no block of its own, and keeps all of its purged parent's.

@@ -1,4 +1,4 @@
-// An operator gives up nodes that are only cut off, together with a host.
+// An operator gives up nodes, or invalidates handles, while a host is cut off with those nodes.
 #include <gtest/gtest.h>
 
 #include "simulation/scenarios/scenario.hpp"
@@ -37,8 +37,6 @@ TEST(Witness, RemovalOfAHomeOrItsMirrorLeavesTheSliceOffline) {
     Scenario::require(try_removal(scenario, home) == 0, "the removal of one of the pair");
     if (removes_both) try_removal(scenario, mirror);
     read_after_overwrite(scenario);
-    scenario.get_network().heal();
-    scenario.wait_until("the removed node has exited", [&] { return !home.is_running(); });
     scenario.finish_scenario();
   };
   ClusterOptions options = make_scenario_options();
@@ -68,6 +66,86 @@ TEST(Witness, PoolNodeThatHasServedAloneIsNotRemoved) {
     scenario.get_network().heal();
     scenario.run_admin_request({.operation = AdminOperation::kResumeCluster});
     scenario.finish_scenario();
+  });
+}
+
+// Host 0 keeps a handle, and the home and the mirror of kBlock keep serving it.
+void run_beside_serving_pair(std::string_view rule, const std::function<void(Scenario&)>& script) {
+  ClusterOptions options = make_scenario_options();
+  options.controller_count = 5;
+  const auto cut_off_pair = [&](Scenario& scenario) {
+    scenario.write(0);
+    SimulatedNode& home = scenario.get_home();
+    SimulatedNode& mirror = scenario.get_mirror();
+    scenario.cut_off({home.get_host(), mirror.get_host(), scenario.get_host(0).get_name()});
+    scenario.wait_for_eviction(home);
+    scenario.wait_for_eviction(mirror);
+    script(scenario);
+  };
+  run_scenario(rule, cut_off_pair, options);
+}
+
+std::shared_ptr<bool> submit_command(Scenario& scenario, const AdminRequest& request) {
+  const auto has_succeeded = std::make_shared<bool>(false);
+  scenario.submit_admin_request(
+      request, [=](const Result<AdminReply>& reply) { *has_succeeded = reply.has_value(); });
+  scenario.run_for(30 * kFailureTimeout);
+  return has_succeeded;
+}
+
+std::shared_ptr<bool> submit_deletion(Scenario& scenario) {
+  scenario.get_checker().begin_volume_deletion(scenario.volume.id);
+  return submit_command(
+      scenario, {.operation = AdminOperation::kDeleteVolumes, .names = {scenario.volume.name}});
+}
+
+TEST(Witness, DeletionReturnsOnceNoOldHandleCanWrite) {
+  run_beside_serving_pair("control.fence_old_handles", [](Scenario& scenario) {
+    const auto has_succeeded = submit_deletion(scenario);
+    scenario.write(0);
+    if (*has_succeeded) throw SimulationFailure("a handle has written after the deletion");
+    scenario.get_network().heal();
+    scenario.wait_until("the deletion has returned", [&] { return *has_succeeded; });
+  });
+}
+
+TEST(Witness, VolumeStaysDeletedWhileAnOldHandleCanWrite) {
+  run_beside_serving_pair("control.fence_before_opening", [](Scenario& scenario) {
+    submit_deletion(scenario);
+    const auto has_succeeded =
+        submit_command(scenario, {.operation = AdminOperation::kUndeleteVolume,
+                                  .new_name = scenario.volume.name,
+                                  .ids = {scenario.volume.id}});
+    scenario.write(0);
+    if (scenario.get_map()->find_live_volume(scenario.volume.id) != nullptr) {
+      throw SimulationFailure("an old handle has written after the undeletion");
+    }
+    scenario.get_network().heal();
+    scenario.wait_until("the undeletion has returned", [&] { return *has_succeeded; });
+  });
+}
+
+TEST(Witness, SnapshotHandleStaysInvalidAfterAnUndeletion) {
+  run_scenario({}, [](Scenario& scenario) {
+    scenario.write(0);
+    const SnapshotHandle snapshot = scenario.create_snapshot(scenario.volume);
+    scenario.read_back(snapshot);
+    const MapVersion open_version = scenario.get_map()->version;
+    scenario.get_checker().begin_volume_deletion(scenario.volume.id);
+    scenario.run_admin_request({.operation = AdminOperation::kDeleteVolumes,
+                                .names = {scenario.volume.name},
+                                .includes_snapshots = true});
+    scenario.run_admin_request({.operation = AdminOperation::kUndeleteVolume,
+                                .new_name = scenario.volume.name,
+                                .ids = {scenario.volume.id}});
+    scenario.refresh_host_maps();
+    for (const RequestType type : {RequestType::kRead, RequestType::kQueryAllocation}) {
+      const RequestPointer request = snapshot.make_request(type, 0, kBlockSize);
+      request->volume.open_version = open_version;
+      scenario.get_host(0).submit(request);
+      scenario.wait_for(request, EIO);
+    }
+    scenario.read_back(snapshot);
   });
 }
 

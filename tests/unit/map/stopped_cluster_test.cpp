@@ -58,8 +58,9 @@ TEST_F(StoppedClusterTest, TwoAbsentPoolNodesAffectOnlyTheSlicesThatTheyShare) {
             }),
             shared_count);
   for (const char* name : {"p4", "p5"}) {
-    EXPECT_EQ(run_transition([&](MapEditor& editor) { return remove_node(editor, name, true); }),
-              0);
+    EXPECT_EQ(
+        run_transition([&](MapEditor& editor) { return remove_node(editor, name, true, true); }),
+        0);
   }
   EXPECT_EQ(count_base_slices([](const BaseSlice& base) { return base.pool_loss_version != 0; }),
             shared_count);

@@ -30,9 +30,10 @@ class SliceTransitionTest : public testing::Test, public MapBuilder {
                               [&](uint32_t) { return markers; });
   }
 
-  int remove(const std::string& name, bool accept_data_loss) {
-    return run_transition(
-        [&](MapEditor& editor) { return remove_node(editor, name, accept_data_loss); });
+  int remove(const std::string& name, bool accept_data_loss, bool is_powered_off = false) {
+    return run_transition([&](MapEditor& editor) {
+      return remove_node(editor, name, accept_data_loss, is_powered_off);
+    });
   }
 };
 
@@ -135,7 +136,8 @@ TEST_F(SliceTransitionTest, RemovalOfTheLastCopyNeedsConsent) {
   EXPECT_EQ(remove("c1", false), ENOTEMPTY);
   EXPECT_EQ(remove("c1", true), 0);
   EXPECT_EQ(remove("c2", false), ENOTEMPTY);
-  EXPECT_EQ(remove("c2", true), 0);
+  EXPECT_EQ(remove("c2", true), EHOSTUNREACH);
+  EXPECT_EQ(remove("c2", true, true), 0);
   run_transition(plan_report({}));
   EXPECT_NE(get_slice().loss_version, 0);
 }

@@ -383,9 +383,10 @@ TEST_F(PoolPlacement, DrainedNodeTakesReplicasThatNoOtherCan) {
 TEST_F(PoolPlacement, RemovingTheLastCopyNeedsTheOperatorsConsent) {
   for (const char* domain : {"a", "b"}) add_node(domain);
   plan_replicas();
-  const auto remove = [&](const char* name, bool accept_data_loss) {
-    return commit_transition(
-        store, [&](MapEditor& editor) { return remove_node(editor, name, accept_data_loss); });
+  const auto remove = [&](const char* name, bool accept_data_loss, bool is_powered_off = false) {
+    return commit_transition(store, [&](MapEditor& editor) {
+      return remove_node(editor, name, accept_data_loss, is_powered_off);
+    });
   };
   evict(1);
   evict(2);
@@ -393,7 +394,8 @@ TEST_F(PoolPlacement, RemovingTheLastCopyNeedsTheOperatorsConsent) {
   EXPECT_TRUE(remove("pool-1", true));
   EXPECT_EQ(remove("pool-2", false).error().code, ENOTEMPTY);
   EXPECT_EQ(store.get_map()->base_slices[0]->pool_loss_version, 0);
-  EXPECT_TRUE(remove("pool-2", true));
+  EXPECT_EQ(remove("pool-2", true).error().code, EHOSTUNREACH);
+  EXPECT_TRUE(remove("pool-2", true, true));
   EXPECT_EQ(store.get_map()->base_slices[0]->pool_loss_version, store.get_map()->version);
 }
 

@@ -7,8 +7,17 @@
 namespace symblock::simulation {
 namespace {
 
+// Formats up to 3 have no cluster_version, so it has its default.
+ClusterMap make_earlier_genesis_map() {
+  const ByteVector genesis = encode_genesis_map(1, 2).value();
+  ByteSpan update = genesis;
+  ClusterMap map = *apply_map_change(nullptr, consume_map_change(update).value()).value();
+  map.settings.cluster_version = kFirstClusterVersion;
+  return map;
+}
+
 TEST(Upgrade, OnlyAnEarlierFormatMayHaveUnstagedWrites) {
-  const ByteVector bytes = encode_genesis_map(1, 2).value();
+  const ByteVector bytes = encode_map_snapshot(make_earlier_genesis_map());
   ByteSpan update = bytes;
   EncodedMapChange change = consume_map_change(update).value();
   for (const uint32_t format_version : {1, 2, 3}) {
@@ -20,12 +29,10 @@ TEST(Upgrade, OnlyAnEarlierFormatMayHaveUnstagedWrites) {
 
 // A stopped cluster still takes writes.
 TEST(Upgrade, StoppedClusterOfAnEarlierFormatMayHaveUnstagedWrites) {
-  const ByteVector genesis = encode_genesis_map(1, 2).value();
-  ByteSpan update = genesis;
-  ClusterMap map = *apply_map_change(nullptr, consume_map_change(update).value()).value();
+  ClusterMap map = make_earlier_genesis_map();
   map.settings.is_stopping = true;
   const ByteVector bytes = encode_map_snapshot(map);
-  update = bytes;
+  ByteSpan update = bytes;
   EncodedMapChange change = consume_map_change(update).value();
   change.header.format_version = 2;
   EXPECT_TRUE(apply_map_change(nullptr, change).value()->settings.may_have_unstaged_writes);

@@ -172,7 +172,9 @@ TEST_F(DirtyMarkTest, UnacceptedLossInFormatVersion1IsStillReported) {
   lose_extent(write_back);
   lose_extent(write_through);
   // The fields that version 2 added have their defaults, as if they were missing.
-  ByteVector snapshot = encode_map_snapshot(get_map());
+  ClusterMap old_map = get_map();
+  old_map.settings.cluster_version = kFirstClusterVersion;
+  ByteVector snapshot = encode_map_snapshot(old_map);
   store_value(snapshot.data(), uint32_t{1});
   store_value(&snapshot[4], compute_checksum(ByteSpan(snapshot).subspan(8)));
   MapStore old_store;

@@ -157,7 +157,7 @@ enum class AdminOperation : uint8_t {
   // accept_data_loss, detaches_clients, creation_time. Returns as kBeginRollback does.
   kBeginReplication = 115,
   kSnapshotReplicas = 116,   // name, creation_time. Returns as kCreateSnapshots does.
-  kCommitReplication = 117,  // count (the snapshots to keep).
+  kCommitReplication = 117,  // count (the snapshots to keep), ids (the open snapshots).
 
   // names, limits. All or none. Returns at once; each host applies it with its next map.
   kSetVolumeLimits = 120,
@@ -272,6 +272,7 @@ struct NodeMetrics {
   MapVersion destaged_map_version = 0;
   MapVersion flushed_map_version = 0;
   std::vector<BlockAddress> damaged_extents;  // As in ShardMetrics.
+  uint64_t wall_time = 0;  // In nanoseconds since the Unix epoch, or 0 from release 0.4.0.
 };
 
 // The body of kAdminReply.

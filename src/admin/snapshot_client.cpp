@@ -159,7 +159,9 @@ Result<void> SnapshotClient::set_snapshots_held(const std::vector<std::string>& 
       return send_change(make_snapshot_request(is_held ? AdminOperation::kHoldSnapshots
                                                        : AdminOperation::kReleaseSnapshots,
                                                snapshots),
-                         kAdminTimeout);
+                         kAdminTimeout)
+          // A loss of caches deletes a snapshot that is not durable, even a held one.
+          .and_then([&] { return is_held ? make_durable(snapshots) : Result<void>(); });
     });
   });
 }

@@ -286,23 +286,15 @@ void AdminService::reply_with_volume_usage(ChannelId channel_id, uint64_t token)
 }
 
 void AdminService::reply_with_open_volumes(ChannelId channel_id, const AdminEnvelope& envelope) {
-  const std::vector<NodeId> nodes = list_up_node_ids(*context_.get_map(), NodeRole::kController);
-  const auto send_page = [this, channel_id, token = envelope.token,
-                          node_count = nodes.size()](const std::vector<NodeMetrics>& replies) {
-    AdminReply reply{.token = token, .open_volumes = merge_open_volume_pages(replies)};
-    reply.open_volumes.has_all_reports &= replies.size() == node_count;
+  const auto send_page = [this, channel_id, token = envelope.token](OpenVolumePage page) {
+    AdminReply reply{.token = token, .open_volumes = std::move(page)};
     // An isolated controller would stay incomplete for as long as the command polls it.
     if (!reply.open_volumes.has_all_reports) {
       reply.is_map_confirmed = context_.proposer.get_database_error().empty();
     }
     send_reply(channel_id, reply);
   };
-  const size_t max_count =
-      kMaxOpenVolumePageSize / std::clamp<size_t>(nodes.size(), 1, kMaxOpenVolumePageSize);
-  collector_.collect_metrics(nodes, send_page,
-                             {.max_open_volume_count = static_cast<uint32_t>(max_count),
-                              .last_open_volume = envelope.request.last_open_volume},
-                             kMaxQueryWait);
+  collector_.collect_open_volumes(envelope.request.last_open_volume, kMaxQueryWait, send_page);
 }
 
 bool AdminService::start_scrub(ChannelId channel_id, const AdminEnvelope& envelope) {

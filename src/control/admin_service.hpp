@@ -24,6 +24,7 @@ class AdminService {
   void handle_request(Channel& channel, AdminEnvelope envelope);
   // Drops the channel's requests, which their client sends again.
   void handle_close(const Channel& channel);
+  void handle_map(const ClusterMap* previous) { volume_expiry_.handle_map(previous); }
   void handle_tick();
   // Answers the requests that have completed.
   void answer_requests();
@@ -68,7 +69,7 @@ class AdminService {
   AuditReader audit_reader_{context_.proposer.get_database()};
   HostRequestFilter host_filter_;
   SealExpiry seal_expiry_{context_};
-  VolumeExpiry volume_expiry_{context_};
+  VolumeExpiry volume_expiry_{context_, collector_};
   std::list<PendingRequest> requests_;
   bool is_proposing_ = false;
   bool needs_proposal_ = false;

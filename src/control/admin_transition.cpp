@@ -232,7 +232,7 @@ Result<void> execute_replication_operation(MapEditor& editor, const AdminRequest
       return snapshot_replicas(editor, replication, request.name, request.creation_time)
           .map(set_first_id);
     case AdminOperation::kCommitReplication:
-      return commit_replication(editor, replication.replicas, request.count);
+      return commit_replication(editor, replication.replicas, request.count, request.ids);
     default:
       return make_error(ENOTSUP, "admin operation {} is unknown",
                         static_cast<int>(request.operation));

@@ -240,6 +240,7 @@ class ControlLoop::Implementation final : private MessageHandler {
     marks_.handle_map(previous);
     snapshot_planner_.handle_map(previous);
     schedule_planner_.handle_map(previous);
+    admin_service_.handle_map(previous);
     context_.open_volumes.handle_map(*context_.get_map(), previous, context_.get_running_time());
     if (is_running()) update_admission();
   }

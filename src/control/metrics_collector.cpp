@@ -5,6 +5,7 @@
 
 #include "base/serialization.hpp"
 #include "base/test_hooks.hpp"
+#include "control/node_selection.hpp"
 
 namespace symblock {
 namespace {
@@ -80,7 +81,8 @@ NodeMetrics MetricsCollector::read_counters() const {
                       .stored_map_version = map_version,
                       .cut_map_version = map_version,
                       .destaged_map_version = map_version,
-                      .flushed_map_version = map_version};
+                      .flushed_map_version = map_version,
+                      .wall_time = context_.reactor.get_wall_time()};
   metrics.slow_nodes.assign(context_.slow_nodes.begin(), context_.slow_nodes.end());
   metrics.pause_timeout_nanoseconds = context_.pause_timeout.count();
   metrics.no_space_version = no_space_failure_.map_version;
@@ -154,6 +156,23 @@ NodeMetrics MetricsCollector::build_reply(const MetricsRequest& request) {
     shard.stored_blocks.add_counts_to(metrics.stored_block_counts);
   }
   return metrics;
+}
+
+void MetricsCollector::collect_open_volumes(OpenVolumeKey last_key, Duration max_wait,
+                                            std::function<void(OpenVolumePage)> callback) {
+  const std::vector<NodeId> nodes = list_up_node_ids(*context_.get_map(), NodeRole::kController);
+  const auto merge_pages = [node_count = nodes.size(), callback = std::move(callback)](
+                               const std::vector<NodeMetrics>& replies) {
+    OpenVolumePage page = merge_open_volume_pages(replies);
+    page.has_all_reports &= replies.size() == node_count;
+    callback(std::move(page));
+  };
+  const size_t max_count =
+      kMaxOpenVolumePageSize / std::clamp<size_t>(nodes.size(), 1, kMaxOpenVolumePageSize);
+  collect_metrics(nodes, merge_pages,
+                  {.max_open_volume_count = static_cast<uint32_t>(max_count),
+                   .last_open_volume = std::move(last_key)},
+                  max_wait);
 }
 
 void MetricsCollector::collect_metrics(const std::vector<NodeId>& nodes, Callback callback,

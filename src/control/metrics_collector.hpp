@@ -27,6 +27,9 @@ class MetricsCollector {
   // half of the failure timeout, or `max_wait`, has passed.
   void collect_metrics(const std::vector<NodeId>& nodes, Callback callback,
                        MetricsRequest request = {}, Duration max_wait = Duration::max());
+  // Asks every controller that is up for the page after `last_key`, and merges their answers.
+  void collect_open_volumes(OpenVolumeKey last_key, Duration max_wait,
+                            std::function<void(OpenVolumePage)> callback);
   // Has all nodes that are up store the current map. `callback` runs from the event loop once half
   // of the other nodes have, or once kMaxSaveWait has passed.
   void await_saved_map(std::function<void()> callback);

@@ -1,5 +1,6 @@
 #include "management/replication_round.hpp"
 
+#include "admin/open_volume_query.hpp"
 #include "admin/snapshot_client.hpp"
 #include "base/wall_clock.hpp"
 #include "management/cluster_status.hpp"
@@ -293,6 +294,10 @@ class ReplicationRound {
     }
     if (is_committed) return;
     make_durable(target_, snapshots);
+    for (const HostOpenVolume& entry : fetch_open_volumes(target_.get_request_sender()).entries) {
+      const VolumeId id = entry.open_volume.volume_id;
+      if (id != get_base_volume_id(id)) request.ids.push_back(id);
+    }
     target_.apply_change(request);
   }
 

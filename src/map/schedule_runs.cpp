@@ -16,8 +16,6 @@ namespace symblock {
 namespace {
 
 constexpr uint64_t kSecond = std::nano::den;
-// A last run that is further in the future was taken by a planner with a wrong clock.
-constexpr uint64_t kMaxClockSkew = 600 * kSecond;
 constexpr uint32_t kSweepsPerRetentionPeriod = 8;
 
 std::string format_run_name(const Schedule& schedule, uint64_t time) {
@@ -187,8 +185,10 @@ void record_run(MapEditor& editor, const Snapshot& snapshot) {
   editor.put_schedule(schedule);
 }
 
-std::set<VolumeId> list_snapshots_in_use(const ClusterMap& map) {
+std::set<VolumeId> list_snapshots_in_use(const ClusterMap& map,
+                                         std::span<const VolumeId> open_ids) {
   std::set<VolumeId> ids = list_snapshots_held_for_replication(map);
+  ids.insert(open_ids.begin(), open_ids.end());
   for (const auto& [id, attachment] : *map.attachments) {
     if (attachment.cut_version == 0 || is_interrupted(map, attachment)) continue;
     ids.insert(make_snapshot_volume_id(attachment.volume_id, attachment.cut_version));
@@ -200,13 +200,14 @@ std::set<VolumeId> list_snapshots_in_use(const ClusterMap& map) {
   return ids;
 }
 
-void expire_snapshots(MapEditor& editor, PoolPressure pressure) {
+void expire_snapshots(MapEditor& editor, PoolPressure pressure,
+                      std::span<const VolumeId> open_ids) {
   const ClusterMap& map = editor.get_map();
   std::map<ScheduleId, std::vector<const Snapshot*>> snapshots;
   for (const auto& [id, snapshot] : *map.snapshots) {
     if (is_closed(snapshot)) snapshots[snapshot.schedule_id].push_back(&snapshot);
   }
-  const std::set<VolumeId> used_ids = list_snapshots_in_use(map);
+  const std::set<VolumeId> used_ids = list_snapshots_in_use(map, open_ids);
   std::vector<Snapshot> reduced_snapshots;
   std::vector<Schedule> schedules;
   for (const auto& [id, schedule] : *map.schedules) {

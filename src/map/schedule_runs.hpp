@@ -9,6 +9,9 @@
 
 namespace symblock {
 
+// In nanoseconds. Of two wall times that differ by more than this, one is from a wrong clock.
+inline constexpr uint64_t kMaxClockSkew = 600 * std::nano::den;
+
 // Returns a time that may have passed.
 uint64_t get_next_run_time(const Schedule& schedule, uint64_t time);
 // Whether a run has been due for the interval, or for at least 10 s and at most 5 minutes.
@@ -29,12 +32,14 @@ enum class PoolPressure : uint8_t {
 };
 
 // Returns the results of make_snapshot_volume_id for the snapshots that have an NBD connection, are
-// the target of a rollback or a failover, or are held for replication.
-std::set<VolumeId> list_snapshots_in_use(const ClusterMap& map);
+// the target of a rollback or a failover, or are held for replication, and `open_ids`, which
+// hosts report as open.
+std::set<VolumeId> list_snapshots_in_use(const ClusterMap& map, std::span<const VolumeId> open_ids);
 
 // A volume's snapshot expires once its schedule has keep_count newer ones of that volume, one of
 // which is durable, unless it is held or in use.
-void expire_snapshots(MapEditor& editor, PoolPressure pressure);
+void expire_snapshots(MapEditor& editor, PoolPressure pressure,
+                      std::span<const VolumeId> open_ids = {});
 // Starts the sweeps that the schedule has deferred. The caller stores or erases `schedule`.
 void prune_expired_snapshots(MapEditor& editor, Schedule& schedule);
 

@@ -42,7 +42,7 @@ Result<void> check_snapshot_durable(const ClusterMap& map, const Volume& volume,
 }
 
 void delete_excess_snapshots(MapEditor& editor, std::span<const ReplicaChange> replicas,
-                             uint32_t keep_count) {
+                             uint32_t keep_count, std::span<const VolumeId> open_ids) {
   const ClusterMap& map = editor.get_map();
   std::map<VolumeId, uint32_t> excess_counts;
   for (const ReplicaChange& replica : replicas) excess_counts[replica.id] = 0;
@@ -56,7 +56,7 @@ void delete_excess_snapshots(MapEditor& editor, std::span<const ReplicaChange> r
     }
   }
   for (uint32_t& count : std::views::values(excess_counts)) count -= std::min(count, keep_count);
-  const std::set<VolumeId> used_ids = list_snapshots_in_use(map);
+  const std::set<VolumeId> used_ids = list_snapshots_in_use(map, open_ids);
   std::set<VolumeId> deleted_ids;
   for (const Snapshot& snapshot : std::views::values(*map.snapshots)) {
     for (const VolumeId id : snapshot.volume_ids) {
@@ -240,7 +240,7 @@ Result<SnapshotId> snapshot_replicas(MapEditor& editor, const ReplicationRequest
 }
 
 Result<void> commit_replication(MapEditor& editor, std::span<const ReplicaChange> replicas,
-                                uint32_t keep_count) {
+                                uint32_t keep_count, std::span<const VolumeId> open_ids) {
   const ClusterMap& map = editor.get_map();
   const auto check = [&](const Volume& volume, const ReplicaChange& replica) -> Result<void> {
     if (replica.cut_version < volume.rollback_cut_version) {
@@ -255,7 +255,7 @@ Result<void> commit_replication(MapEditor& editor, std::span<const ReplicaChange
       volume.rollback_cut_version = replica.cut_version;
       editor.put_volume(volume);
     }
-    delete_excess_snapshots(editor, replicas, keep_count);
+    delete_excess_snapshots(editor, replicas, keep_count, open_ids);
   });
 }
 

@@ -69,6 +69,6 @@ Result<SnapshotId> snapshot_replicas(MapEditor& editor, const ReplicationRequest
 // Uses id and cut_version. Makes those durable snapshots the ones for a failover, and deletes each
 // volume's replicated snapshots beyond the newest `keep_count`, unless they are held or in use.
 Result<void> commit_replication(MapEditor& editor, std::span<const ReplicaChange> replicas,
-                                uint32_t keep_count);
+                                uint32_t keep_count, std::span<const VolumeId> open_ids = {});
 
 }  // namespace symblock

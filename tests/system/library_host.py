@@ -44,10 +44,10 @@ class Host:
 
     DEPTH = 32
 
-    def __init__(self, library, config_path, depth=DEPTH):
+    def __init__(self, library, config_path, depth=DEPTH, volume_name="disk"):
         self.library = library
         self.cluster = open_handle(library.symblock_open_cluster, os.fsencode(config_path))
-        self.volume = open_handle(library.symblock_open_volume, self.cluster, b"disk")
+        self.volume = open_handle(library.symblock_open_volume, self.cluster, volume_name.encode())
         self.queue = open_handle(library.symblock_open_queue, self.cluster, depth)
 
     def close(self):

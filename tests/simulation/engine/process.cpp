@@ -56,7 +56,9 @@ Timestamp SimulatedReactor::get_time() const {
   return clock_origin_ + (is_in_batch_ ? batch_time_ : world_.get_time());
 }
 
-uint64_t SimulatedReactor::get_wall_time() const { return world_.get_time().count(); }
+uint64_t SimulatedReactor::get_wall_time() const {
+  return (world_.get_time() + world_.get_wall_clock_offsets()[host_]).count();
+}
 
 std::unique_ptr<Connection> SimulatedReactor::connect(const Endpoint& endpoint,
                                                       StreamHandler& handler) {

@@ -11,7 +11,9 @@
 #include <chrono>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -30,6 +32,8 @@ class World {
   ~World();
 
   [[nodiscard]] Timestamp get_time() const { return time_; }
+  // How far the wall clock of each machine is ahead of get_time.
+  std::map<std::string, Duration>& get_wall_clock_offsets() { return wall_clock_offsets_; }
   Random& get_random() { return random_; }
   Network& get_network() { return *network_; }
 
@@ -61,6 +65,7 @@ class World {
 
   Random random_;
   Timestamp time_{0};
+  std::map<std::string, Duration> wall_clock_offsets_;
   std::string_view reactor_name_;
   uint64_t hash_ = 0;
   uint64_t event_count_ = 0;

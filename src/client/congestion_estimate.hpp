@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <optional>
+#include <utility>
 
 namespace symblock {
 
@@ -24,14 +25,13 @@ class CongestionEstimate {
 
   void record_reply(uint64_t latency_ticks) {
     queue_ticks_ = std::clamp(latency_ticks, queue_ticks_, kMaxFactor * min_ticks_);
-    if (timeout_age_ticks_)
-      max_latency_ticks_ = std::max(max_latency_ticks_.value_or(0), latency_ticks);
+    if (has_timeouts_) max_latency_ticks_ = std::max(max_latency_ticks_.value_or(0), latency_ticks);
     raise_estimate(latency_ticks);
   }
 
   // Call it after a wait of twice the estimate, which the other connections then get more time for.
   void record_timeout() {
-    if (!timeout_age_ticks_) ticks_before_timeouts_ = ticks_;
+    if (!std::exchange(has_timeouts_, true)) ticks_before_timeouts_ = ticks_;
     timeout_age_ticks_ = 0;
     max_latency_ticks_.reset();
     raise_estimate(2 * ticks_);
@@ -40,9 +40,9 @@ class CongestionEstimate {
   void handle_tick() {
     if (queue_ticks_ != 0) --queue_ticks_;
     // By then, a congested connection would have had a slow reply or another timeout.
-    if (timeout_age_ticks_ && ++*timeout_age_ticks_ >= 3 * ticks_ && max_latency_ticks_) {
+    if (has_timeouts_ && ++timeout_age_ticks_ >= 3 * ticks_ && max_latency_ticks_) {
       ticks_ = std::min(ticks_, std::max(ticks_before_timeouts_, 2 * *max_latency_ticks_));
-      timeout_age_ticks_.reset();
+      has_timeouts_ = false;
     }
     if (++quiet_tick_count_ < kHalfLifeFactor * min_ticks_) return;
     quiet_tick_count_ = 0;
@@ -65,7 +65,8 @@ class CongestionEstimate {
   uint64_t quiet_tick_count_ = 0;
   // These describe the timeouts that later replies may still show to have had another cause.
   uint64_t ticks_before_timeouts_ = 0;
-  std::optional<uint64_t> timeout_age_ticks_;
+  bool has_timeouts_ = false;
+  uint64_t timeout_age_ticks_ = 0;
   std::optional<uint64_t> max_latency_ticks_;  // Since the last one.
 };
 

@@ -152,6 +152,8 @@ void SlotArena::store_slot(Slot& slot, SlotState state) {
   StoredSlot& stored = get_stored_slot(slot);
   stored.identity = identity;
   stored.checksum = slot.checksum;
+  // After a start, slot.checksum may be the damaged one of the two.
+  if (slot.state == SlotState::kFree) stored.inverted_checksum = ~slot.checksum;
   stored.tag.store(state, identity);
   slot.set_state(state);
 }
@@ -161,7 +163,9 @@ void SlotArena::verify_header(Slot& slot) {
   const bool is_free = slot.state == SlotState::kFree || slot.state == SlotState::kClean;
   if (!stored.is_intact()) [[unlikely]] {
     ++damage_counts_.repaired_count;
-    return is_free ? stored.tag.clear() : store_slot(slot, slot.state);
+    if (is_free) return stored.tag.clear();
+    set_checksum(slot, slot.checksum);
+    return store_slot(slot, slot.state);
   }
   const bool is_process_memory_intact = is_free ? stored.tag.get_kind() == SlotState::kFree
                                                 : stored.tag.get_kind() == slot.state &&
@@ -182,6 +186,11 @@ void SlotArena::scrub_batch() {
 }
 
 bool SlotArena::repair_checksum(Slot& slot) {
+  // A clean slot has no second copy, and its block can be read from the pool.
+  if (slot.state == SlotState::kClean ||
+      get_stored_slot(slot).inverted_checksum == ~slot.checksum) {
+    return false;
+  }
   const uint32_t checksum = compute_checksum(get_data(slot));
   if (!std::has_single_bit(checksum ^ slot.checksum)) return false;
   ++damage_counts_.repaired_count;

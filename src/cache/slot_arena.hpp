@@ -45,7 +45,11 @@ struct StoredSlot {
   uint32_t checksum;
   SlotState untagged_state;  // Only in a file without tags.
   EntryTag<SlotState> tag;
-  std::array<std::byte, 24> padding;
+  // 0.4.0 leaves the rest unchanged, so they may be those of an earlier block.
+  uint32_t inverted_checksum;
+  uint32_t padding;
+  uint64_t image_check;  // See cache/image_hashes.hpp.
+  uint64_t image_hash;
 
   [[nodiscard]] bool is_intact() const { return tag.is_valid_for(identity); }
 };
@@ -185,6 +189,7 @@ class SlotArena {
   void store_slot(Slot& slot, SlotState state);
   void set_checksum(Slot& slot, uint32_t checksum) {
     get_stored_slot(slot).checksum = slot.checksum = checksum;
+    get_stored_slot(slot).inverted_checksum = ~checksum;
   }
   // Makes an allocated or pending slot the committed version of its block, as kDirty or kClean.
   // Frees the previous version, and returns the state that it had, or kFree.
@@ -218,7 +223,7 @@ class SlotArena {
   // Verifies the next headers. Call it periodically.
   void scrub_batch();
   // Corrects the checksum of `slot` if it differs from its block's in one bit, which no one or two
-  // flipped bits of a block can cause. Returns whether it did.
+  // flipped bits of a block can cause, unless its second copy confirms it. Returns whether it did.
   bool repair_checksum(Slot& slot);
   // Counts the damage to the region's slot headers, cells, and pending locks and intents.
   [[nodiscard]] DamageCounts& get_damage_counts() { return damage_counts_; }

@@ -10,6 +10,7 @@
 #include "base/files.hpp"
 #include "base/units.hpp"
 #include "cache/cache_file.hpp"
+#include "cache/image_hashes.hpp"
 #include "cache/slot_arena.hpp"
 #include "node/preallocation.hpp"
 
@@ -53,6 +54,7 @@ std::vector<ImageRange> list_used_ranges(MutableByteSpan memory, uint32_t shard_
   bool is_empty = true;
   for (uint32_t shard_index = 0; shard_index < shard_count; ++shard_index) {
     const MutableByteSpan region = get_shard_region(memory, shard_count, shard_index);
+    store_image_hashes(region);
     const std::span<const StoredSlot> slots = locate_slots(region);
     for (const StoredSlot& slot : slots) add_bytes(std::as_bytes(std::span(&slot, 1)));
     const ByteSpan blocks = region.last(slots.size() * kBlockSize);
@@ -136,6 +138,12 @@ Result<void> read_image(std::istream& input, CacheMapping& cache) {
       spdlog::warn("the cache image is damaged in the {} bytes from cache offset {}", range.size,
                    range.offset);
     }
+  }
+  const auto shard_count = load_value<uint32_t>(&header[kIdentityOffset]);
+  for (uint32_t shard_index = 0; shard_index < shard_count; ++shard_index) {
+    const size_t count =
+        invalidate_replaced_blocks(get_shard_region(memory, shard_count, shard_index));
+    if (count != 0) spdlog::warn("{} blocks in the cache image do not match their hashes", count);
   }
   // The magic string comes last, so the next start repeats an interrupted restore.
   store_bytes(&memory[kMagicSize], header.subspan(kMagicSize));

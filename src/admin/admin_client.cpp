@@ -241,6 +241,7 @@ bool AdminClient::handle_message(Channel& channel, const Message& message) {
   last_failure_.clear();
   is_failure_specific_ = false;
   denial_.clear();
+  denial_count_ = 0;
   if (reply->is_map_confirmed == true) next_search_time_ = {};
   const bool is_map_unconfirmed = reply->is_map_confirmed == false;
   if (reply->token != 0) handle_reply(std::move(*reply));
@@ -309,7 +310,8 @@ void AdminClient::record_failure(const Endpoint& endpoint, std::string_view reas
     is_failure_specific_ = is_specific;
     last_failure_ = fmt::format(" ({}: {})", format_endpoint_text(endpoint), reason);
   }
-  if (is_denial) denial_ = last_failure_;
+  // One damaged byte in a handshake looks like a wrong key.
+  if (is_denial && ++denial_count_ > 1) denial_ = last_failure_;
 }
 
 void AdminClient::handle_failed_attempt() {

@@ -118,7 +118,8 @@ class AdminClient final : private MessageHandler {
   std::string last_failure_;
   bool is_failure_specific_ = false;  // last_failure_ says more than that a controller is down.
   LogLimiter report_limiter_;
-  std::string denial_;  // The last failure of this round that was a refused key.
+  size_t denial_count_ = 0;  // Refused keys since the last reply.
+  std::string denial_;       // The last failure of this round that was a refused key.
   std::unique_ptr<Registration> timeout_timer_;
   std::unique_ptr<Registration> renewal_timer_;
   std::unique_ptr<Registration> close_timer_;

@@ -18,25 +18,26 @@ std::byte* Channel::begin_segmented_frame(MessageType type, size_t body_size) {
 }
 
 void Channel::store_blocks(std::byte* destination, std::span<const ByteSpan> blocks) {
-  uint32_t checksum_limit = kNoChecksumLimit;
-  if (is_within(destination, unfinished_frame_)) {
-    checksum_limit = choose_checksum_limit(load_value<FrameHeader>(unfinished_frame_.data()).type,
-                                           is_host_channel_);
-  } else if (is_host_channel_) {
-    const auto& channel = static_cast<ChannelState&>(*this);
-    if (channel.requester_link != nullptr) channel.requester_link->limit_checksum(destination);
-    if (channel.responder_link != nullptr) channel.responder_link->limit_checksum(destination);
-  }
-  if (output_ == nullptr || blocks.empty() || blocks.front().size() < checksum_limit) {
+  if (output_ == nullptr || blocks.empty() || !is_within(destination, unfinished_frame_) ||
+      !has_verified_blocks(load_value<FrameHeader>(unfinished_frame_.data()).type,
+                           is_host_channel_)) {
+    if (is_host_channel_) {
+      const auto& channel = static_cast<ChannelState&>(*this);
+      if (channel.requester_link != nullptr) channel.requester_link->limit_checksum(destination);
+      if (channel.responder_link != nullptr) channel.responder_link->limit_checksum(destination);
+    }
     for (const ByteSpan block : blocks) destination = store_bytes(destination, block);
     return;
   }
-  store_bytes(destination, blocks.front().first(checksum_limit));
-  if (segment_link_ != nullptr) {
-    segment_link_->mark_block_bytes(
-        unfinished_frame_.subspan(sizeof(ChecksummedHeader) + checksum_limit));
+  const MutableByteSpan frame = std::exchange(unfinished_frame_, {});
+  const auto block_offset = static_cast<size_t>(destination - frame.data());
+  if (segment_link_ != nullptr) segment_link_->mark_block_bytes(frame.subspan(block_offset));
+  const ChecksumScope scope =
+      choose_prefix_scope(block_offset - sizeof(ChecksummedHeader), protocol_version_);
+  if (scope.mode == ChecksumMode::kMaskedPrefix) {
+    toggle_block_mask(destination, compute_block_mask(blocks));
   }
-  finish_frame(checksum_limit);
+  store_frame_checksums(frame, scope);
   output_->store_output(destination, blocks);
 }
 
@@ -80,9 +81,16 @@ void ChannelState::mark_established() {
   finish_frame();
   output_ = connection.get();
   const ByteBuffer held_output = std::move(held_output_);
-  if (!held_output.empty()) {
-    may_have_output_ = true;
-    store_bytes(output_->append_output(held_output.size()), held_output.get_bytes());
+  if (held_output.empty()) return;
+  may_have_output_ = true;
+  MutableByteSpan frames(output_->append_output(held_output.size()), held_output.size());
+  store_bytes(frames.data(), held_output.get_bytes());
+  // They got their checksums before the protocol version was known.
+  while (!frames.empty()) {
+    const auto header = load_value<FrameHeader>(frames.data());
+    const size_t size = get_frame_header_size(header.type) + header.body_size;
+    if (has_frame_checksums(header.type)) finish_whole_frame(frames.first(size));
+    frames = frames.subspan(size);
   }
 }
 

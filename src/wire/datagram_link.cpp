@@ -40,8 +40,7 @@ void DatagramLink::limit_checksum(const std::byte* position) {
   unsent_slots.for_each_index([&](uint8_t index) {
     FrameBuffer& frame = *slots[index].sent;
     if (!is_within(position, frame.get_frame())) return;
-    frame.checksummed_size =
-        std::min<uint16_t>(frame.size, sizeof(FrameHeader) + kRequestPathChecksumLimit);
+    frame.checksummed_size = static_cast<uint16_t>(position - frame.bytes.data());
   });
 }
 
@@ -82,6 +81,8 @@ DatagramLink* DatagramEndpoint::take_output_link() {
 
 PacketHeader DatagramEndpoint::make_header(const DatagramLink& link, uint8_t slot_index) const {
   const DatagramLink::Slot& slot = link.slots[slot_index];
+  const ChecksumScope scope =
+      choose_whole_scope(slot.sent->size, link.channel->get_protocol_version());
   return {.channel_id = link.peer_channel_id,
           .sequence = slot.sequence,
           .kind = is_requester_ ? PacketKind::kRequest : PacketKind::kReply,
@@ -89,7 +90,36 @@ PacketHeader DatagramEndpoint::make_header(const DatagramLink& link, uint8_t slo
           .size_class = link.size_class,
           .frame_size = slot.sent->size,
           .busy_slots = link.busy_slots.bits,
-          .credit = credit_};
+          .credit = credit_,
+          .scope = scope.mode == ChecksumMode::kHash ? scope : PacketHeader().scope};
+}
+
+void DatagramEndpoint::send_fragments(const DatagramLink& link, DatagramSocket& socket,
+                                      uint8_t slot_index) const {
+  FrameBuffer& buffer = *link.slots[slot_index].sent;
+  const ByteSpan frame = buffer.get_frame();
+  const ByteSpan blocks = frame.subspan(buffer.checksummed_size);
+  PacketHeader header = make_header(link, slot_index);
+  uint32_t mask = 0;
+  if (!blocks.empty()) {
+    header.scope =
+        choose_prefix_scope(buffer.checksummed_size, link.channel->get_protocol_version());
+    if (header.scope.mode == ChecksumMode::kMaskedPrefix) mask = compute_block_mask({&blocks, 1});
+  }
+  std::byte* prefix_end = buffer.bytes.data() + buffer.checksummed_size;
+  toggle_block_mask(prefix_end, mask);
+  const size_t size = header.get_fragment_size();
+  for (uint32_t count = 0; count < header.get_fragment_count(); ++count) {
+    header.fragment_index = static_cast<uint8_t>(count);
+    if (header.scope.mode == ChecksumMode::kPrefix) {
+      const size_t end_offset = header.get_fragment_offset() + size;
+      header.scope.value =
+          std::min(size, end_offset - std::min<size_t>(end_offset, buffer.checksummed_size));
+    }
+    store_packet(socket.append_datagram(link.peer_address, sizeof header + size), header,
+                 frame.subspan(header.get_fragment_offset(), size), get_send_key(link));
+  }
+  toggle_block_mask(prefix_end, mask);  // A retransmission has no mask.
 }
 
 IndexSet DatagramEndpoint::send_unsent_frames(DatagramLink& link, DatagramSocket& socket) {
@@ -109,17 +139,7 @@ IndexSet DatagramEndpoint::send_unsent_frames(DatagramLink& link, DatagramSocket
       shared_size += sizeof(PacketHeader) + frame.size();
       return;
     }
-    PacketHeader header = make_header(link, index);
-    const size_t size = header.get_fragment_size();
-    for (uint32_t count = 0; count < header.get_fragment_count(); ++count) {
-      header.fragment_index = static_cast<uint8_t>(count);
-      const size_t end_offset = header.get_fragment_offset() + size;
-      header.block_byte_count = std::min(
-          size,
-          end_offset - std::min<size_t>(end_offset, link.slots[index].sent->checksummed_size));
-      store_packet(socket.append_datagram(link.peer_address, sizeof header + size), header,
-                   frame.subspan(header.get_fragment_offset(), size), get_send_key(link));
-    }
+    send_fragments(link, socket, index);
   });
   if (small_slots.empty()) return slots;
   std::byte* output = socket.append_datagram(link.peer_address, shared_size);
@@ -204,7 +224,10 @@ bool DatagramEndpoint::authenticate_packet(const DatagramLink* link, const Packe
 
 ByteSpan DatagramEndpoint::add_fragment(DatagramLink& link, const Packet& packet) {
   const PacketHeader& header = packet.header;
-  if (packet.fragment.size() == header.frame_size) return packet.fragment;
+  if (packet.fragment.size() == header.frame_size) {
+    unmask_block_checksum(packet.fragment, header.scope);
+    return packet.fragment;
+  }
   std::unique_ptr<FrameBuffer>& buffer = link.partial_frames[header.slot_index];
   if (buffer && buffer->sequence < header.sequence) release_frame_buffer(buffer);
   if (!buffer) {
@@ -223,6 +246,7 @@ ByteSpan DatagramEndpoint::add_fragment(DatagramLink& link, const Packet& packet
   record_probe("datagram.frame_reassembled");
   release_frame_buffer(completed_frame_);
   completed_frame_ = std::move(buffer);
+  unmask_block_checksum(completed_frame_->get_frame(), header.scope);
   return completed_frame_->get_frame();
 }
 

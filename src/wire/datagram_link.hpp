@@ -62,8 +62,7 @@ struct DatagramLink {
 
   virtual ~DatagramLink() = default;
 
-  // Limits the packets' checksums to kRequestPathChecksumLimit, if `position` is in an unsent
-  // frame.
+  // Limits the packets' checksums to the bytes before `position`, if that is in an unsent frame.
   void limit_checksum(const std::byte* position);
 
   ChannelState* channel = nullptr;  // Null, and without keys, until the peer's DatagramSetup.
@@ -142,6 +141,7 @@ class DatagramEndpoint {
     return is_requester_ ? link.keys.requester_key : link.keys.responder_key;
   }
   [[nodiscard]] PacketHeader make_header(const DatagramLink& link, uint8_t slot_index) const;
+  void send_fragments(const DatagramLink& link, DatagramSocket& socket, uint8_t slot_index) const;
   // Its fragment is header.frame_size zeros.
   void send_zero_packet(const DatagramLink& link, DatagramSocket& socket,
                         const PacketHeader& header) const;

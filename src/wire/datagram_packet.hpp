@@ -11,6 +11,7 @@
 
 #include "base/checksum.hpp"
 #include "security/credential.hpp"
+#include "wire/frame_checksums.hpp"
 #include "wire/message_type.hpp"
 
 namespace symblock {
@@ -52,13 +53,18 @@ struct PacketHeader {
   uint16_t frame_size = 0;
   uint8_t busy_slots = 0;  // In a request: a bit for each slot that awaits its reply.
   uint8_t credit = 0;      // In replies: the requester uses TCP beyond this many requests.
-  // The bytes at the fragment's end that `checksum` omits, as in kRequestPathChecksumLimit.
-  uint32_t block_byte_count = 0;
-  uint32_t checksum = 0;  // Of the rest of the fragment.
+  // With kPrefix, its value is the number of bytes at the fragment's end that `checksum` omits.
+  // With kMaskedPrefix, it is the offset of the blocks in the frame.
+  ChecksumScope scope{ChecksumMode::kPrefix, 0};
+  uint32_t checksum = 0;  // Of the fragment.
   uint64_t mac = 0;       // Of the preceding fields.
 
-  [[nodiscard]] ByteSpan select_checksummed_bytes(ByteSpan fragment) const {
-    return fragment.first(fragment.size() - std::min<size_t>(block_byte_count, fragment.size()));
+  [[nodiscard]] uint32_t compute_fragment_checksum(ByteSpan fragment) const {
+    if (scope.mode != ChecksumMode::kPrefix) {
+      return compute_scoped_checksum(fragment, scope, get_fragment_offset());
+    }
+    return compute_checksum(
+        fragment.first(fragment.size() - std::min<size_t>(scope.value, fragment.size())));
   }
   [[nodiscard]] bool is_from_requester() const {
     return kind == PacketKind::kRequest || kind == PacketKind::kProbe ||
@@ -94,14 +100,13 @@ uint64_t compute_header_mac(const Header& header, const ShortKey& key) {
 
 bool is_packet_authentic(const auto& packet, const ShortKey& key) {
   return packet.header.mac == compute_header_mac(packet.header, key) &&
-         packet.header.checksum ==
-             compute_checksum(packet.header.select_checksummed_bytes(packet.fragment));
+         packet.header.checksum == packet.header.compute_fragment_checksum(packet.fragment);
 }
 
 // Adds the checksum and the MAC. Returns the address after the packet.
 template <PackedValue Header = PacketHeader>
 std::byte* store_packet(std::byte* output, Header header, ByteSpan fragment, const ShortKey& key) {
-  header.checksum = compute_checksum(header.select_checksummed_bytes(fragment));
+  header.checksum = header.compute_fragment_checksum(fragment);
   header.mac = compute_header_mac(header, key);
   return store_bytes(store_value(output, header), fragment);
 }

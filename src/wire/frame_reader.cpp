@@ -5,14 +5,34 @@
 #include <cerrno>
 
 namespace symblock {
+namespace {
+
+// Exceeds the header and the block checksums of the largest write.
+constexpr uint32_t kMaxPrefixSize =
+    kBodyHeadSize + kMaxFrameBodySize / kBlockSize * sizeof(uint32_t);
+
+}  // namespace
 
 // The handler decides on the request's header whether the rest is buffered.
 size_t FrameReader::get_large_request_size(ChannelState& channel, MessageAssembler& assembler,
                                            ByteSpan prefix) {
   static_assert(kMaxHandshakeBodySize <= kMaxUnreservedBodySize, "the channel is established");
-  constexpr size_t kHeadSize = sizeof(ChecksummedHeader) + sizeof(IoRequest);
-  if (prefix.size() < kHeadSize) return kHeadSize;
-  const auto header = load_value<FrameHeader>(prefix.data());
+  static_assert(sizeof(IoRequest) <= kBodyHeadSize && kBodyHeadSize <= kMaxUnreservedBodySize);
+  const auto checksums = load_value<ChecksummedHeader>(prefix.data());
+  const FrameHeader& header = checksums.frame;
+  // Only protocol version 4 has larger scopes, which cannot be verified without the whole body.
+  const bool has_prefix = checksums.scope.mode <= ChecksumMode::kMaskedPrefix &&
+                          checksums.scope.value < std::min(header.body_size, kMaxPrefixSize);
+  const size_t head_size =
+      sizeof checksums + std::max<uint32_t>(kBodyHeadSize, has_prefix ? checksums.scope.value : 0);
+  if (prefix.size() < head_size) return head_size;
+  const bool is_intact = checksums.scope.mode == ChecksumMode::kHash
+                             ? checksums.scope.value == compute_head_check(prefix)
+                             : !has_prefix || is_frame_body_intact(prefix);
+  if (!is_intact && needs_verification(header)) {
+    close_for_damage(channel, "body");
+    return 0;
+  }
   const size_t size = sizeof(ChecksummedHeader) + header.body_size;
   assembler.is_message_accepted = handler_.accept_large_request(
       channel, header, load_value<IoRequest>(prefix.data() + sizeof(ChecksummedHeader)));

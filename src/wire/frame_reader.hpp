@@ -28,7 +28,11 @@ class FrameReader {
             close_for_damage(channel, "body");
             return false;
           }
-          handle_frame(header, frame.last(header.body_size));
+          const ByteSpan body = frame.last(header.body_size);
+          if (has_frame_checksums(header.type)) {
+            unmask_block_checksum(body, load_value<ChecksummedHeader>(frame.data()).scope);
+          }
+          handle_frame(header, body);
           return !channel.is_closed();
         });
   }

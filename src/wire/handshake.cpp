@@ -138,7 +138,8 @@ bool Handshake::handle_hello(ChannelState& channel, const FrameHeader& header, B
     refuse_protocol_version(channel, std::max<uint32_t>(version, sender->min_protocol_version));
     return true;
   }
-  channel.set_protocol_version(version);
+  channel.set_protocol_version(is_rule_enabled("messenger.hash_blocks") ? version
+                                                                        : kMinProtocolVersion);
   return authenticator_.send_challenge(channel, body);
 }
 
@@ -271,12 +272,23 @@ bool Handshake::handle_hello_reply(ChannelState& channel, const FrameHeader& hea
         fmt::format("node {:?} has restarted or was removed", channel.get_peer().name));
     return true;
   }
+  has_unconfirmed_revocation_ = false;
   establish_channel(channel);
   catch_up_.deliver_or_defer(channel, header, {});
   return true;
 }
 
 bool Handshake::handle_refusal(ChannelState& channel, const FrameHeader& header, ByteSpan body) {
+  const bool has_checksum = body.size() > sizeof(RefusalCode) + kRefusalTrailerSize &&
+                            body.last(kRefusalTrailerSize).front() == std::byte{0};
+  if (has_checksum) {
+    const auto checksum = load_value<uint32_t>(body.last(sizeof(uint32_t)).data());
+    body = body.first(body.size() - kRefusalTrailerSize);
+    if (checksum != compute_refusal_checksum(header, body)) {
+      channels_.close_for_violation(channel, "a refusal does not match its checksum", EBADMSG);
+      return true;
+    }
+  }
   const auto code = consume_value<RefusalCode>(body);
   if (!code) return false;
   const int error = get_refusal_error(*code);
@@ -287,7 +299,9 @@ bool Handshake::handle_refusal(ChannelState& channel, const FrameHeader& header,
     return true;
   }
   if (error == EKEYREVOKED) {
-    channels_.close_channel(channel, error, std::move(reason));
+    // It ends a session for good, so one that may be damaged counts only if it repeats.
+    const bool is_confirmed = has_checksum || std::exchange(has_unconfirmed_revocation_, true);
+    channels_.close_channel(channel, is_confirmed ? error : EAGAIN, std::move(reason));
     return true;
   }
   // The usual cause is a stale map, so the channel closes only after it has fetched the peer's.
@@ -330,12 +344,18 @@ void Handshake::refuse_channel(ChannelState& channel, RefusalCode code, const st
   channel.phase = code == RefusalCode::kIncompatible || code == RefusalCode::kRevokedKey
                       ? ChannelPhase::kRejected
                       : ChannelPhase::kRefused;
-  const std::string text = fmt::format("refused by {:?}: {}", identity_.name, reason)
-                               .substr(0, kMaxHandshakeBodySize - sizeof code);
+  const std::string text =
+      fmt::format("refused by {:?}: {}", identity_.name, reason)
+          .substr(0, kMaxHandshakeBodySize - sizeof code - kRefusalTrailerSize);
   const ByteSpan text_bytes = as_byte_span(text);
-  std::byte* body =
-      channel.append_internal_frame(MessageType::kRefusal, sizeof code + text_bytes.size());
-  store_bytes(store_value(body, code), text_bytes);
+  const bool has_checksum = channel.get_protocol_version() >= kFirstHashedProtocolVersion;
+  const size_t size = sizeof code + text_bytes.size() + (has_checksum ? kRefusalTrailerSize : 0);
+  std::byte* body = channel.append_internal_frame(MessageType::kRefusal, size);
+  std::byte* end = store_bytes(store_value(body, code), text_bytes);
+  if (!has_checksum) return;
+  store_value(
+      store_value(end, uint8_t{0}),
+      compute_refusal_checksum(channel.make_header(MessageType::kRefusal, size), {body, end}));
 }
 
 void Handshake::establish_channel(ChannelState& channel) {

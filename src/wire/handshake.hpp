@@ -78,6 +78,8 @@ class Handshake {
   const MessengerOptions& options_;
   Authenticator authenticator_{reactor_, channels_, identity_.credential};
   uint64_t last_sequence_ = 0;
+  // A kRevokedKey without a checksum has arrived since the last successful outgoing handshake.
+  bool has_unconfirmed_revocation_ = false;
   std::map<ShardId, NewestConnection> newest_connections_;
 };
 

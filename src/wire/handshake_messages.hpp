@@ -3,6 +3,7 @@
 
 #include <cstdint>
 
+#include "base/checksum.hpp"
 #include "base/types.hpp"
 #include "security/credential.hpp"
 #include "wire/message_type.hpp"
@@ -59,7 +60,8 @@ inline Secret compute_proof(const Secret& connection_secret, MessageType type,
   return compute_mac(connection_secret, "symblock proof", {get_value_bytes(type), challenge_nonce});
 }
 
-// kRefusal: followed by a reason in UTF-8. The layout is the same in every protocol version.
+// kRefusal: followed by a reason in UTF-8. The layout is the same in every protocol version. Once a
+// version from kFirstHashedProtocolVersion on is agreed, a 0 and compute_refusal_checksum follow.
 enum class RefusalCode : uint32_t {
   kIncompatible = 1,  // Another protocol version, cluster or map history.
   kWrongTarget = 2,
@@ -67,6 +69,16 @@ enum class RefusalCode : uint32_t {
   kStaleSender = 4,
   kRevokedKey = 5,
 };
+
+inline constexpr size_t kRefusalTrailerSize = 1 + sizeof(uint32_t);
+
+// `contents` is the code and the reason.
+inline uint32_t compute_refusal_checksum(const FrameHeader& header, ByteSpan contents) {
+  ByteVector bytes;
+  append_value(bytes, header);
+  append_bytes(bytes, contents);
+  return compute_checksum(bytes);
+}
 
 // kMapRequest: answered by kMapUpdate, whose body is MapStore::encode_update's result.
 struct MapRequest {

@@ -9,7 +9,9 @@ namespace symblock {
 
 // This release speaks every version in this range. Peers use the highest one that both speak.
 inline constexpr uint16_t kMinProtocolVersion = 4;
-inline constexpr uint32_t kProtocolVersion = 4;
+inline constexpr uint32_t kProtocolVersion = 5;
+// From this version on, hashes cover the blocks in frames, and refusals have a checksum.
+inline constexpr uint32_t kFirstHashedProtocolVersion = 5;
 inline constexpr uint32_t kMaxFrameBodySize = kMaxRequestSize + kExtentSize;
 
 enum class MessageType : uint16_t {

@@ -122,8 +122,8 @@ class Channel {
                                     : begin_frame(output_, type, body_size);
   }
   // Completes the last frame's body with `blocks`, from `destination` on. A large frame may be sent
-  // at once, which saves their copy. The frame's checksum may omit them, so the receiver must
-  // verify each block's own.
+  // at once, which saves their copy. Their checksums end at `destination`. The frame's checksum may
+  // omit the blocks, so the receiver must verify each block's own, and refuse all if one fails.
   void store_blocks(std::byte* destination, std::span<const ByteSpan> blocks);
   // For MessageHandler::handle_message. Returns a buffer that ends with the message's `body` and
   // keeps it valid, or an empty one if the body has no buffer of its own.
@@ -178,9 +178,12 @@ class Channel {
     return frame + header_size;
   }
   // Runs before the last frame is sent, moved or freed.
-  void finish_frame(uint32_t checksum_limit = kNoChecksumLimit) {
-    if (unfinished_frame_.empty()) return;
-    store_frame_checksums(std::exchange(unfinished_frame_, {}), checksum_limit);
+  void finish_frame() {
+    if (!unfinished_frame_.empty()) finish_whole_frame(std::exchange(unfinished_frame_, {}));
+  }
+  void finish_whole_frame(MutableByteSpan frame) const {
+    store_frame_checksums(
+        frame, choose_whole_scope(frame.size() - sizeof(ChecksummedHeader), protocol_version_));
   }
   std::byte* append_held_output(size_t size);
   [[nodiscard]] size_t measure_output() const;

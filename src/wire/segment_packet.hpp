@@ -27,7 +27,7 @@ struct SegmentAck {
   friend bool operator==(const SegmentAck&, const SegmentAck&) = default;
 };
 
-// The bytes at each end of a segment that its checksum omits, as in kRequestPathChecksumLimit.
+// The bytes at each end of a segment that its checksum omits: blocks beyond a frame's scope.
 struct SegmentBlockBytes {
   uint32_t head_count = 0;
   uint32_t tail_count = 0;
@@ -50,6 +50,9 @@ struct SegmentHeader {
   [[nodiscard]] ByteSpan select_checksummed_bytes(ByteSpan payload) const {
     payload = payload.subspan(std::min<size_t>(block_bytes.head_count, payload.size()));
     return payload.first(payload.size() - std::min<size_t>(block_bytes.tail_count, payload.size()));
+  }
+  [[nodiscard]] uint32_t compute_fragment_checksum(ByteSpan payload) const {
+    return compute_checksum(select_checksummed_bytes(payload));
   }
 };
 static_assert(sizeof(SegmentHeader) == 96);

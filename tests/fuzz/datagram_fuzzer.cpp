@@ -118,7 +118,7 @@ ByteVector pack_host_step(StepKind kind, MessageType type, const Values&... valu
 // Segments in reverse order, with a frame each, and then a frame in the other direction.
 ByteVector make_segment_seed() {
   ByteVector frame = pack_values(ChecksummedHeader{{0, MessageType::kMirrorBarrier}});
-  store_frame_checksums(frame, kNoChecksumLimit);
+  store_frame_checksums(frame, ChecksumScope());
   const ChannelId channel_id = StepRunner(PeerKind::kNode).get_node_channel_id();
   ByteVector steps;
   for (uint64_t number = 4; number != 0; --number) {

@@ -230,6 +230,23 @@ bool MirrorServer::handle_record(Channel& channel, const Message& message) {
   return true;
 }
 
+// A home of 0.4.0 leaves most block checksums out of the frame's, and an inverted one looks like
+// the mark of a damaged block. Returns whether `record` has a mark that was not received before.
+bool MirrorServer::record_unconfirmed_marks(const RecordView& record) {
+  constexpr uint32_t kCoveredCount =
+      (kBodyHeadSize - sizeof(MirrorRecordHeader) - sizeof(RecordHeader)) / sizeof(uint32_t);
+  const RecordHeader& header = record.header;
+  bool has_new_mark = false;
+  for (uint32_t index = kCoveredCount; index < header.get_data_block_count(); ++index) {
+    if (verify_block(record.get_block(index), record.get_checksum(index)) ==
+        BlockIntegrity::kMarkedDamaged) {
+      const BlockAddress address{header.volume_id, header.first_block + index};
+      has_new_mark |= received_marks_.emplace(address, header.version).second;
+    }
+  }
+  return has_new_mark;
+}
+
 bool MirrorServer::accept_record(Channel& channel, const RecordView& record) {
   const RecordHeader& header = record.header;
   if (const auto index = record.find_checksum_mismatch();
@@ -239,6 +256,10 @@ bool MirrorServer::accept_record(Channel& channel, const RecordView& record) {
     context_.log_damaged_block({header.volume_id, header.first_block + *index},
                                fmt::format("in a message from node {}, which sends it again",
                                            channel.get_peer().shard.node));
+  } else if (channel.get_protocol_version() < kFirstHashedProtocolVersion &&
+             is_rule_enabled("mirror_confirms_marks") && record_unconfirmed_marks(record))
+      [[unlikely]] {
+    record_probe("mirror.unconfirmed_mark");
   } else if (context_.cache.can_allocate(header.get_data_block_count())) {
     return true;
   } else {

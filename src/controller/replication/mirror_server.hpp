@@ -2,6 +2,7 @@
 #pragma once
 
 #include <boost/container/flat_map.hpp>
+#include <set>
 #include <vector>
 
 #include "controller/replication/peer_messages.hpp"
@@ -46,6 +47,7 @@ class MirrorServer {
   };
 
   [[nodiscard]] MirrorAck make_ack(uint64_t barrier_number) const;
+  bool record_unconfirmed_marks(const RecordView& record);
   bool handle_barrier(Channel& channel, ByteSpan body);
   bool handle_activation(Channel& channel, const Message& message);
   bool handle_progress(Channel& channel, const Message& message);
@@ -58,6 +60,7 @@ class MirrorServer {
   boost::container::flat_map<ChannelId, Stream> streams_;
   std::vector<PendingCommit> pending_commits_;
   std::map<ShardId, ShardTime> barrier_times_;
+  std::set<std::pair<BlockAddress, WriteVersion>> received_marks_;
   bool has_unanswered_barrier_ = false;
   bool was_window_closed_ = false;
   uint32_t announced_flags_ = 0;

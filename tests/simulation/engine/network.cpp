@@ -48,7 +48,7 @@ struct Network::Socket {
   bool is_reset = false;             // The rest of the input is delivered even while it is paused.
   bool is_delivery_pending = false;  // In the world's queue, the reactor's, or blocked_sockets_.
   bool is_send_requested = false;
-  std::optional<size_t> flipped_bit_distance;  // For the next segment of the input.
+  std::vector<size_t> flipped_bit_distances;  // For the next segment of the input.
 
   [[nodiscard]] StreamInfo describe_input() const {
     return {input_id, peer->reactor.get(), reactor.get(), &machine->host};
@@ -211,14 +211,14 @@ bool Network::is_held(StreamId id) const {
   return receiver != nullptr && receiver->is_held;
 }
 
-void Network::flip_bit(StreamId id, size_t bit_distance) {
+void Network::flip_bits(StreamId id, std::vector<size_t> bit_distances) {
   if (const SocketPointer receiver = find_receiver(id))
-    receiver->flipped_bit_distance = bit_distance;
+    receiver->flipped_bit_distances = std::move(bit_distances);
 }
 
 void Network::cancel_bit_flips() {
   for (const auto& [id, pair] : connections_) {
-    for (Socket& socket : pair->ends) socket.flipped_bit_distance.reset();
+    for (Socket& socket : pair->ends) socket.flipped_bit_distances.clear();
   }
 }
 
@@ -362,8 +362,8 @@ void Network::send_output(const SocketPointer& sender) {
     segment.bytes.assign(bytes.begin(), bytes.end());
     sender->sent_output_size += bytes.size();
   }
-  if (const auto distance = std::exchange(receiver->flipped_bit_distance, std::nullopt)) {
-    const size_t bit_distance = *distance % (8 * segment.bytes.size());
+  for (const size_t distance : std::exchange(receiver->flipped_bit_distances, {})) {
+    const size_t bit_distance = distance % (8 * segment.bytes.size());
     segment.bytes[segment.bytes.size() - 1 - bit_distance / 8] ^=
         std::byte{0x80} >> bit_distance % 8;
   }

@@ -72,7 +72,8 @@ class Network {
   [[nodiscard]] bool is_held(StreamId id) const;
   // Damages the stream's next send, or the current one if the send observer calls it.
   // `bit_distance` counts back from its last bit, modulo its size.
-  void flip_bit(StreamId id, size_t bit_distance);
+  void flip_bit(StreamId id, size_t bit_distance) { flip_bits(id, {bit_distance}); }
+  void flip_bits(StreamId id, std::vector<size_t> bit_distances);
   void cancel_bit_flips();
   // Each direction loses a random suffix. Both ends then get ECONNRESET.
   void reset_connection(StreamId id);

@@ -12,10 +12,6 @@
 namespace symblock::simulation {
 namespace {
 
-static_assert(sizeof(IoRequest) <= kRequestPathChecksumLimit);
-static_assert(sizeof(IoReply) <= kRequestPathChecksumLimit);
-static_assert(sizeof(MirrorRecordHeader) + sizeof(RecordHeader) <= kRequestPathChecksumLimit);
-
 // Flips the lowest bit of the byte at `body_offset` in each of the next `frame_count` frames of
 // `type` that carry a block.
 void damage_frames(Scenario& scenario, MessageType type, size_t body_offset, int frame_count = 1,

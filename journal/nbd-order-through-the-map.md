@@ -32,10 +32,13 @@ The [earlier outages](nbd-needless-waits.md) stay away:
 | A restart took [a fence per volume](fence-per-volume.md), and waited for every offline slice. | One fence covers the session's volumes, and is awaited for 4 s. |
 | Each batch of writes took a round trip through the control plane. | Only the handshake does. |
 
+An idle agent asked for the map only once per second, which delayed its report. Controllers now announce a version to the agents that it concerns.
+
 ## Cost
 
 A connection with older siblings on other threads takes one more map version per thread, and its handshake waits up to 200 ms for those. A silent server delays its
-first write by 5 s and loses a session, and a stalled client by 2 s. The first writes after a server's restart wait for one fence. A request costs two additions
+first write by 5 s and loses a session, and a stalled client by 2 s. The first writes after a server's restart wait for one fence. Opening 100 connections to one volume on 4 threads, each with a write, took 3.5 s
+instead of 1.4 s. 400 took 34 s instead of 5.7 s, because the reports count toward a host's 20 changes per second. A request costs two additions
 and three tests, and a batch of writes one `poll` in the case above.
 
 ## What 0.3.0 ordered, and this does not

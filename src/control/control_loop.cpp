@@ -16,6 +16,7 @@
 #include "control/peer_reads.hpp"
 #include "control/report_forwarder.hpp"
 #include "control/schedule_planner.hpp"
+#include "control/sibling_notifier.hpp"
 #include "control/slow_node_monitor.hpp"
 #include "control/snapshot_planner.hpp"
 #include "map/map_check.hpp"
@@ -143,6 +144,7 @@ class ControlLoop::Implementation final : private MessageHandler {
     if (std::exchange(announced_version_, map.version) == map.version && !is_proposer) return;
     if (is_proposer) announced_commit_version_ = committed_version;
     send_map_announcements(context_, is_proposer);
+    sibling_notifier_.announce_map();
   }
 
   bool handle_message(Channel& channel, const Message& message) override {
@@ -154,6 +156,7 @@ class ControlLoop::Implementation final : private MessageHandler {
     if (message.type == MessageType::kAdminRequest) {
       return context_.node.role == NodeRole::kController &&
              handle_encoded<AdminEnvelope>(message, [&](AdminEnvelope envelope) {
+               sibling_notifier_.handle_admin_request(channel);
                admin_service_.handle_request(channel, std::move(envelope));
              });
     }
@@ -220,6 +223,7 @@ class ControlLoop::Implementation final : private MessageHandler {
   }
 
   void handle_close(Channel& channel, int error) override {
+    sibling_notifier_.handle_close(channel);
     admin_service_.handle_close(channel);
     const auto [id, node, incarnation] = context_.remove_channel(channel);
     if (node == 0 || !is_running()) return;
@@ -263,6 +267,7 @@ class ControlLoop::Implementation final : private MessageHandler {
   NodeShutdown shutdown_{context_, maintainer_, monitor_, destage_};
   AdminService admin_service_{context_, maintainer_, collector_};
   PeerReads peer_reads_{context_};
+  SiblingNotifier sibling_notifier_{context_};
   MapVersion announced_version_ = 0;
   MapVersion announced_commit_version_ = 0;
   MapVersion saved_version_ = 0;

@@ -111,7 +111,31 @@ bool AttachedVolume::prepare_write() {
       session_.attachments.record_first_write(attachment_id_);
     }
   }
-  return is_first_write_recorded();
+  return is_first_write_recorded() && have_superseded_writers_stopped();
+}
+
+// A server with an older map still submits their writes, and a home challenges only conflicts.
+bool AttachedVolume::have_superseded_writers_stopped() {
+  if (supersession_deadline_ == Timestamp::min()) return true;
+  const Timestamp now = session_.context.reactor.get_time();
+  if (!supersession_deadline_) {
+    supersession_deadline_ = now + session_.context.options.sibling_server_timeout;
+  }
+  const MapPointer map = session_.context.store.get_map();
+  if (now < *supersession_deadline_ && !is_superseded() &&
+      is_rule_enabled("frontend.await_superseded_writers")) {
+    if (std::exchange(supersession_check_version_, map->version) == map->version) return false;
+    const Attachment* own = map->find_attachment(attachment_id_);
+    const auto may_write = [&](const Attachment* other) {
+      return other->is_superseded && other->finished_version != 0 &&
+             other->first_version == own->first_version && !is_interrupted(*map, *other);
+    };
+    if (own != nullptr && std::ranges::any_of(list_attachments(*map, own->volume_id), may_write)) {
+      return false;
+    }
+  }
+  supersession_deadline_ = Timestamp::min();
+  return true;
 }
 
 bool AttachedVolume::record_guest() {

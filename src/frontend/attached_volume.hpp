@@ -61,7 +61,8 @@ class AttachedVolume final : private CompletionHandler {
   [[nodiscard]] Status get_status() const;
 
   // Call it before each write or trim, and hold that back while it returns false. The first one by
-  // a pinned name waits until the map has superseded the name's older connections.
+  // a pinned name waits until the map has superseded the name's older connections, and until their
+  // servers have finished their writes, or for FrontEndOptions::sibling_server_timeout.
   bool prepare_write();
   // Whether a newer connection with the same pinned name has begun to write. This one's writes then
   // fail, and it must confirm no challenge.
@@ -90,6 +91,7 @@ class AttachedVolume final : private CompletionHandler {
   [[nodiscard]] Result<void> check_name(const ClusterMap& map, const Attachment* attachment) const;
   // Whether the map has the record of the first write, and the client has that map.
   bool is_first_write_recorded();
+  bool have_superseded_writers_stopped();
   void handle_completion(BlockRequest& request, int error) override;
 
   ClusterAccess& cluster_;
@@ -101,6 +103,9 @@ class AttachedVolume final : private CompletionHandler {
   bool has_prepared_write_ = false;
   bool has_disconnect_request_ = false;
   MapVersion write_version_ = 0;  // If not 0, this version has the record of the first write.
+  // Of the wait for superseded connections. The deadline is Timestamp::min once that has ended.
+  std::optional<Timestamp> supersession_deadline_;
+  MapVersion supersession_check_version_ = 0;
   const Timestamp ping_deadline_;
   // An error if the snapshot's flush was refused. The request's callback shares it.
   const std::shared_ptr<Result<void>> flush_result_ = std::make_shared<Result<void>>();

@@ -13,6 +13,8 @@ namespace {
 
 // While a sibling waits, a server repeats its report this often per sibling_server_timeout.
 constexpr int kReportsPerTimeout = 3;
+// The version of a superseded connection's last barrier, after which it has no writes.
+constexpr MapVersion kLastBarrierVersion = std::numeric_limits<MapVersion>::max();
 
 // Whether a client of the session `older` may continue in `newer`. A client stays on its host, and
 // an administrator's may run on any. A host waits for no other host's agent, whose session it could
@@ -47,7 +49,17 @@ ConnectionOrder::Member::Member(ConnectionOrder& order, AttachmentId attachment_
 
 void ConnectionOrder::Member::finish_barrier(MapVersion version) {
   finished_version_ = version;
+  if (version == kLastBarrierVersion && is_linked()) {
+    order_.recorder_.record_progress({attachment_.id, 0});
+    unlink();
+  }
   order_.schedule_update();
+}
+
+void ConnectionOrder::Member::stop_waiting() {
+  is_blocked_ = false;
+  awaited_sessions_.clear();
+  closed_session_ids_.clear();
 }
 
 void ConnectionOrder::Member::leave() {
@@ -100,8 +112,10 @@ void ConnectionOrder::update_members() {
   // Repetitions would accumulate without etcd.
   const bool may_repeat_reports = !recorder_.has_pending_progress();
   bool needs_fence = false;
-  for (const auto& [volume_id, connections] : volumes) {
+  for (auto& [volume_id, connections] : volumes) {
     start_barriers(*map, connections);
+    std::erase_if(connections.members, [](const Member* member) { return !member->is_linked(); });
+    if (connections.members.empty()) continue;
     report_progress(*map, connections, may_repeat_reports);
     for (Member* member : connections.members) {
       if (member->is_blocked_) update_wait(*map, connections, *member);
@@ -119,12 +133,16 @@ void ConnectionOrder::start_barriers(const ClusterMap& map, const VolumeConnecti
   }
   for (Member* member : connections.members) {
     member->has_had_siblings_ |= connections.attachments.size() > 1;
-    if (version <= member->requested_version_) continue;
-    member->requested_version_ = version;
+    const Attachment* attachment = map.find_attachment(member->attachment_.id);
+    const bool is_superseded = attachment != nullptr && attachment->is_superseded;
+    if (is_superseded) member->stop_waiting();
+    const MapVersion barrier_version = is_superseded ? kLastBarrierVersion : version;
+    if (barrier_version <= member->requested_version_) continue;
+    member->requested_version_ = barrier_version;
     if (member->handle_barrier_) {
-      member->handle_barrier_(version);
+      member->handle_barrier_(barrier_version);
     } else {
-      member->finished_version_ = version;
+      member->finish_barrier(barrier_version);
     }
   }
 }
@@ -133,8 +151,11 @@ void ConnectionOrder::start_barriers(const ClusterMap& map, const VolumeConnecti
 void ConnectionOrder::report_progress(const ClusterMap& map, const VolumeConnections& connections,
                                       bool may_repeat) {
   if (map.settings.cluster_version < kClusterVersion5) return;
-  const Attachment& first = connections.members.front()->attachment_;
-  WriteProgress progress{first.id, std::numeric_limits<MapVersion>::max()};
+  const Attachment& first = std::ranges::min(connections.members, {}, [](const Member* member) {
+                              return member->attachment_.since_version;
+                            })->attachment_;
+  // It stays below kLastBarrierVersion, which only a member that has left has finished.
+  WriteProgress progress{first.id, kLastBarrierVersion};
   for (const Member* member : connections.members) {
     progress.finished_version = std::min(progress.finished_version, member->finished_version_);
   }
@@ -148,15 +169,17 @@ void ConnectionOrder::report_progress(const ClusterMap& map, const VolumeConnect
       awaited_version = std::max(awaited_version, attachment->since_version);
     }
   }
-  // With 0, the connections are from before cluster version 5, and no sibling waits for them yet.
-  if (stored_version != 0 && stored_version >= awaited_version) {
+  // No sibling waits for a connection from before cluster version 5 until its first report.
+  const Attachment* stored = map.find_attachment(first.id);
+  const bool is_unreported = stored != nullptr && stored->finished_version == 0;
+  if (!is_unreported && stored_version >= awaited_version) {
     reports_.erase(first.volume_id);
     return;
   }
   const Timestamp now = context_.reactor.get_time();
   Report& report = reports_.try_emplace(first.volume_id, Report{.time = now}).first->second;
-  const bool is_new = progress.finished_version > std::max(stored_version, first.since_version) ||
-                      stored_version == 0;
+  const bool is_new =
+      progress.finished_version > std::max(stored_version, first.since_version) || is_unreported;
   const bool is_sent = report.progress.id == progress.id &&
                        report.progress.finished_version == progress.finished_version;
   const bool is_repetition_due =
@@ -185,7 +208,8 @@ void ConnectionOrder::update_wait(const ClusterMap& map, const VolumeConnections
     progress.report_version = std::max(progress.report_version, other->report_version);
     // A handshake ends after its version is committed, so a client has abandoned no connection of
     // the same or a later version.
-    progress.has_older_sibling |= other->since_version < version;
+    progress.has_older_sibling |= other->since_version < version &&
+                                  (other->finished_version != 0 || is_interrupted(map, *other));
   }
 
   auto awaited_sessions = std::exchange(member.awaited_sessions_, {});
@@ -198,7 +222,7 @@ void ConnectionOrder::update_wait(const ClusterMap& map, const VolumeConnections
     if (!progress.has_older_sibling || progress.finished_version >= version) continue;
     if (map.find_session(id) == nullptr) {
       member.closed_session_ids_.insert(id);
-    } else if (progress.finished_version != 0) {
+    } else {
       const Member::AwaitedSession& awaited = awaited_sessions[id];
       member.awaited_sessions_[id] = awaited.report_version == progress.report_version
                                          ? awaited
@@ -210,12 +234,10 @@ void ConnectionOrder::update_wait(const ClusterMap& map, const VolumeConnections
   });
   const bool awaits_member = std::ranges::any_of(
       connections.members, [&](const Member* other) { return other->finished_version_ < version; });
-  member.is_blocked_ =
+  const bool is_blocked =
       (awaits_member || !member.awaited_sessions_.empty() || !member.closed_session_ids_.empty()) &&
       is_rule_enabled("nbd.order_new_connection");
-  if (member.is_blocked_) return;
-  member.awaited_sessions_.clear();
-  member.closed_session_ids_.clear();
+  if (!is_blocked) member.stop_waiting();
 }
 
 bool ConnectionOrder::is_fenced(SessionId id) const {

@@ -5,6 +5,8 @@
 // The servers communicate only through the map. The new attachment asks the older ones' sessions
 // for a barrier, and each answers with Attachment::finished_version. A timeout keeps the order of
 // overlapping writes: it closes the older connection or its session first.
+//
+// A superseded connection of a pinned name sets its finished_version to 0 after its last write.
 #pragma once
 
 #include <boost/intrusive/list.hpp>
@@ -54,6 +56,8 @@ class ConnectionOrder {
       MapVersion report_version = 0;
       Duration silent_time{};
     };
+
+    void stop_waiting();
 
     ConnectionOrder& order_;
     const Attachment attachment_;

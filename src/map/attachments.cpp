@@ -322,7 +322,9 @@ Result<void> update_attachments(MapEditor& editor, SessionId session_id,
   for (const auto& [id, finished_version] : update.progress) {
     if (!is_own(id) || !has_write_progress(map)) continue;
     Attachment attachment = *map.find_attachment(id);
-    attachment.finished_version = std::max(attachment.finished_version, finished_version);
+    // With 0, a superseded connection reports that its last write has finished.
+    attachment.finished_version =
+        finished_version == 0 ? 0 : std::max(attachment.finished_version, finished_version);
     attachment.report_version = map.version;
     editor.put_attachment(attachment);
   }

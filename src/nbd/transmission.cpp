@@ -106,6 +106,7 @@ Transmission::Step Transmission::consume_header(ByteSpan& input) {
 // Refused commands are admitted too, which bounds the memory of their replies.
 Transmission::Step Transmission::admit_request() {
   if (is_mutation(header_.command) && check_result_ && !volume_.prepare_write()) {
+    member_->hold_write();  // The two waits for a silent server are concurrent.
     return Step::kBlocked;
   }
   const uint32_t size = check_result_ ? get_buffer_size(header_, export_) : 0;

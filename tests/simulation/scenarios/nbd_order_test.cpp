@@ -1,6 +1,7 @@
 // An NBD client abandons a write at agent 0, leaves that socket open, and connects again.
 #include <gtest/gtest.h>
 
+#include "map/pinned_name.hpp"
 #include "simulation/scenarios/delayed_write.hpp"
 #include "simulation/scenarios/nbd_servers.hpp"
 
@@ -80,6 +81,51 @@ TEST(NbdOrder, StalledWriteClosesItsConnectionInsteadOfReplacingALaterWrite) {
                                             "a");
                         return [&client] { client.send(std::string(kBlockSize - 1, 'a')); };
                       });
+}
+
+TEST(NbdOrder, IdleAgentReportsBeforeTheHandshakeEnds) {
+  run_scenario({}, [](Scenario& scenario) {
+    NbdServers servers(scenario);
+    servers.open_export(0);
+    for (int round = 0; round < 5; ++round) {
+      scenario.run_for(1300ms);
+      nbd::RawClient& client = servers.open_export(1);
+      servers.set_paused(0, true);
+      NbdServers::send_write(client, 'b');
+      scenario.run_for(100ms);
+      if (client.get_received_size() == 0) throw SimulationFailure("the write awaits a report");
+      servers.set_paused(0, false);
+    }
+  });
+}
+
+TEST(NbdOrder, SupersededConnectionWritesNoOtherBlock) {
+  run_scenario("frontend.await_superseded_writers", [](Scenario& scenario) {
+    NbdServers servers(scenario);
+    const MapPointer map = scenario.get_map();
+    const std::string name =
+        format_pinned_name(*map, *map->find_volume(scenario.volume.id), map->version);
+    const auto open_export = [&](size_t agent_index) {
+      nbd::RawClient& client = servers.connect(agent_index);
+      client.exchange_greeting();
+      Scenario::require(client.exchange_go(name).back().type == nbd::kReplyAck, "the export opens");
+      return &client;
+    };
+    nbd::RawClient& old_client = *open_export(0);
+    servers.write(old_client, 'x', kNextBlock);
+    nbd::RawClient& client = *open_export(1);
+    FrameTrap& trap =
+        scenario.add_trap(match_frames(MessageType::kMapRequest, NbdServers::get_host(0)));
+    NbdServers::send_write(client, 'b');
+    scenario.run_for(100ms);
+    const bool is_acknowledged = client.get_received_size() != 0;
+    if (!is_acknowledged) {
+      scenario.release_trap(trap);
+      servers.wait_for_reply(client);
+    }
+    NbdServers::send_write(old_client, 'a', kNextBlock);
+    if (old_client.receive_simple_error() == 0) throw SimulationFailure("the old connection wrote");
+  });
 }
 
 TEST(NbdOrder, WriteThatWasSentWithTheHandshakeReplacesNoLaterWrite) {

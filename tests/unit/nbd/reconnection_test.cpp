@@ -191,6 +191,24 @@ TEST_F(ReconnectionTest, SecondAgentOfTheSameNameIsAnotherServer) {
   EXPECT_EQ(overwrite_buffered_write(), 'b');
 }
 
+// As a vhost-user guest's, which shares the session of a newer NBD connection.
+TEST_F(ReconnectionTest, AttachmentWithoutReportsIsNotAwaited) {
+  open_export();
+  cluster.edit_map([](MapEditor& editor) {
+    Attachment attachment = editor.get_map().attachments->begin()->second;
+    attachment.finished_version = 0;
+    editor.put_attachment(attachment);
+    ++attachment.id;
+    attachment.since_version = editor.get_map().version + 100;
+    attachment.finished_version = 1;
+    editor.put_attachment(attachment);
+  });
+  server_process.set_paused(true);
+  send_write(connect_to_second_server(), 'b');
+  world.run_for(10ms);
+  EXPECT_EQ(read_first_byte(), 'b');
+}
+
 TEST_F(ReconnectionTest, WriteAfterAnotherServersEvictionNeedsNoDatabase) {
   make_first_server_a_controller();
   open_export();

@@ -17,7 +17,7 @@ CONFIGURE := cmake -G Ninja --log-level=WARNING -DCMAKE_CXX_COMPILER_LAUNCHER=cc
 SOURCE_DIRECTORIES := $(wildcard examples include src tests tools)
 find_sources = $(sort $(foreach extension,$(1),$(shell find $(2) -name '*.$(extension)')))
 
-.PHONY: build package demo test unit-test system-test fuzz lint format format-fixture configure-tests clean
+.PHONY: build package demo test unit-test system-test upgrade-test fuzz lint format format-fixture configure-tests clean
 
 build: packages-build
 	$(CONFIGURE) -B build
@@ -62,6 +62,17 @@ fuzz: packages-build packages-test packages-fuzz
 
 system-test: package build/guest-kernel build/guest-kernel-6.12
 	$(PYTHON) -m pytest -n $(SYSTEM_TEST_JOBS) tests/system
+
+# Release 0.4.0, from this repository's history.
+build/previous-release:
+	rm -rf $@.tmp && mkdir -p $@.tmp
+	git archive e14f4e27 | tar -x -C $@.tmp
+	mv $@.tmp $@
+
+upgrade-test: build packages-test | build/previous-release
+	$(MAKE) -C build/previous-release build
+	SYMBLOCK_BINARY=build/previous-release/build/bin/symblock \
+		$(PYTHON) -m pytest tests/system/previous_release.py
 
 lint: configure-tests packages-lint
 	@echo clang-format-19 --dry-run --Werror

@@ -32,6 +32,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value | humanize1024 }}B of acknowledged writes are in one cache only."
+      - alert: SymblockDestageOverdue
+        expr: sum by (cluster) (symblock_overdue_bytes) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanize1024 }}B of acknowledged writes are not on disk in time."
       - alert: SymblockRedundancyReduced
         expr: >-
           max by (cluster) (symblock_cluster_slices{state=~"unmirrored|pool_degraded"}) > 0

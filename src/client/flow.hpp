@@ -19,7 +19,8 @@ struct Flow {
   uint32_t credit = 0;
   uint64_t credit_expiry_tick = 0;
   ListHook ready_hook;
-  uint32_t turn_cost = 0;  // Of the requests that it has sent in its current turn.
+  uint32_t turn_cost = 0;    // Of the requests that it has sent in its current turn.
+  uint32_t flush_count = 0;  // In flight.
   // The last request had kIoNeedsCredit. A flow stops only after it has told the shard.
   bool needs_credit = false;
   OperationList waiting;  // Oldest first.

@@ -123,6 +123,13 @@ void Router::enqueue_operation(Link* link, ClientOperation& operation) {
   if (link == nullptr) link = choose_open_link(operation);
   if (link == nullptr) return defer(operation, silence_ticks_);
   Flow& flow = get_flow(*link, operation);
+  // A flush covers only completed writes, and those that wait for credit may be throttled.
+  constexpr uint32_t kMaxOvertakingFlushCount = 4;
+  if (operation.type == IoOperation::kFlush && flow.flush_count < kMaxOvertakingFlushCount &&
+      link->outstanding_cost < kMaxConnectionCost && is_rule_enabled("client.flush_overtakes")) {
+    flow.waiting.push_front(operation);
+    return send_operation(*link, flow);
+  }
   flow.enqueue_operation(operation);
   send_waiting(*link, flow);
 }
@@ -214,6 +221,8 @@ void Router::send_operation(Link& link, Flow& flow, bool has_reservation) {
   if (link.outstanding_count++ == 0 && !link.is_ping_outstanding) link.record_progress(tick_);
   link.outstanding_cost += attempt.cost;
   flow.outstanding_cost += attempt.cost;
+  attempt.is_flush = operation.type == IoOperation::kFlush;
+  flow.flush_count += attempt.is_flush ? 1 : 0;
   flow.needs_credit = flow.outstanding_cost >= flow.credit;
   operation.sent_tick = tick_;
   if (operation.sent_map_version != 0) [[unlikely]]
@@ -302,6 +311,7 @@ void Router::release_attempt(Attempt& attempt) {
   --attempt.link->outstanding_count;
   attempt.link->outstanding_cost -= attempt.cost;
   attempt.flow->outstanding_cost -= attempt.cost;
+  attempt.flow->flush_count -= attempt.is_flush ? 1 : 0;
   attempt.link = nullptr;
   attempt.operation = nullptr;
   attempt.next_free_index = std::exchange(free_attempt_index_, static_cast<uint32_t>(attempt.tag));

@@ -121,6 +121,7 @@ class Router final : private MessageHandler {
     uint32_t cost = 0;
     uint32_t next_free_index = 0;
     bool is_challenge_datagram = false;  // Of its newest challenge.
+    bool is_flush = false;
   };
 
   // The data path: router.cpp.

@@ -123,6 +123,7 @@ class ControllerShard::Implementation final : public MessageHandler {
     for (const HomePointer& home : context_.runnable_homes) {
       if (!home->is_closed()) home->handle_map();
     }
+    context_.write_throttle.handle_map();
     context_.flusher.handle_map();
     context_.flush_coordinator.handle_map();
     context_.snapshot_reporter.handle_map(previous);
@@ -173,6 +174,7 @@ class ControllerShard::Implementation final : public MessageHandler {
     scrub_cache();
     context_.cache.shrink_logged_requests();
     context_.destage_scheduler.handle_tick();
+    context_.write_throttle.handle_tick();
     context_.space_ledger.handle_tick();
     context_.has_new_space = true;
     update_gauges();
@@ -216,6 +218,7 @@ class ControllerShard::Implementation final : public MessageHandler {
           context_.router.release_request(request);
       };
       context_.scheduler.for_each_deferred_request(drop_if_disconnected);
+      context_.write_throttle.for_each_deferred_request(drop_if_disconnected);
       context_.router.for_each_unforwarded_request(drop_if_disconnected);
     }
     for (const HomePointer& home : std::exchange(context_.ticking_homes, {})) {
@@ -224,6 +227,10 @@ class ControllerShard::Implementation final : public MessageHandler {
     sweep_index_ = (sweep_index_ + 1) % kSweepTickCount;
     for (size_t index = sweep_index_; index < homes.size(); index += kSweepTickCount) {
       homes[index]->handle_sweep();
+      overdue_block_count_ += homes[index]->get_destager().count_overdue_blocks();
+    }
+    if (sweep_index_ == 0) {
+      context_.metrics.overdue_bytes = std::exchange(overdue_block_count_, 0) * kBlockSize;
     }
   }
 
@@ -326,6 +333,7 @@ class ControllerShard::Implementation final : public MessageHandler {
   LinkMonitor link_monitor_{context_};
   bool is_admitted_ = false;
   size_t sweep_index_ = 0;
+  size_t overdue_block_count_ = 0;  // Of the homes that this sweep has visited.
   LogLimiter damage_log_limiter_;
   TickTimer timer_;
   std::unique_ptr<Registration> batch_hook_;

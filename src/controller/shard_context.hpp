@@ -21,6 +21,7 @@
 #include "controller/durability/shard_flusher.hpp"
 #include "controller/durability/sole_writer_table.hpp"
 #include "controller/durability/space_ledger.hpp"
+#include "controller/durability/write_throttle.hpp"
 #include "controller/intent/intent_budget.hpp"
 #include "controller/replication/copy_receiver.hpp"
 #include "controller/replication/mirror_server.hpp"
@@ -117,7 +118,7 @@ struct ShardContext {
   RequestRouter router{*this};
   RequestCombiner combiner{*this};
   Scheduler scheduler{reactor, router};
-  PoolClient pool{messenger, control, space_ledger, cache.cells, metrics};
+  PoolClient pool{reactor, messenger, control, space_ledger, cache.cells, metrics};
   std::map<ShardId, std::unique_ptr<PeerLink>> peer_links;
   std::vector<PeerLink*> barrier_links;     // Send a barrier at the end of the batch.
   std::vector<HomePointer> runnable_homes;  // Run at the end of the batch.
@@ -127,6 +128,7 @@ struct ShardContext {
   std::vector<HomePointer> ticking_homes;
   std::deque<std::function<bool()>> unfinished_steps;
   DestageScheduler destage_scheduler{*this};
+  WriteThrottle write_throttle{*this};
   SyncScheduler sync_scheduler{*this};
   WriteThroughPacer write_through_pacer{*this};
   ShardFlusher flusher{*this};

@@ -185,6 +185,10 @@ void add_reported_risks(const Node& node, const NodeMetrics& metrics, RiskList& 
     risks.add_node_risk(Health::kOk, node.name, "Damaged blocks in the cache",
                         "See their logs, and test their memory.");
   }
+  if (total.overdue_bytes != 0) {
+    risks.add_node_risk(Health::kDegraded, node.name, "Dirty data is older than destage_age",
+                        "A power failure would lose it. Check the pool's nodes, disks and links.");
+  }
   if (metrics.is_cache_file_deleted) {
     risks.add_node_risk(Health::kDegraded, node.name, "The cache file was deleted",
                         "Restart them one at a time, with SIGTERM.");

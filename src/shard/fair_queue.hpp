@@ -17,6 +17,7 @@ class FairQueue {
  public:
   [[nodiscard]] bool empty() const { return finish_times_.empty(); }
   [[nodiscard]] bool has_volume(VolumeId volume_id) const { return queues_.contains(volume_id); }
+  [[nodiscard]] size_t get_volume_count() const { return queues_.size(); }
   [[nodiscard]] Item& front() const { return finish_times_.begin()->second->items.front(); }
 
   [[nodiscard]] bool has_matching_item(VolumeId volume_id, auto&& is_matching) const {

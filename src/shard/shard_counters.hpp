@@ -77,6 +77,10 @@ struct ShardCounters {
   // Pool shards: the part of used_bytes that only snapshots need.
   Value pool_snapshot_bytes{};
   Value pool_deleted_bytes{};  // Pool shards: the part of used_bytes that deleted volumes have.
+
+  // Controller shards.
+  Value overdue_bytes{};    // Dirty, in slices that have not been destaged within the destage age.
+  Value pool_wait_count{};  // Waits of cached writes, because the pool was behind.
 };
 
 // A reading of one shard's counters, or the sum of several readings. Serialized in replies.

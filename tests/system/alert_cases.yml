@@ -46,6 +46,19 @@ tests:
 
   - interval: 1m
     input_series:
+      - series: symblock_overdue_bytes{cluster="c",node="a"}
+        values: 0 4096 0 1048576x30
+    alert_rule_test:
+      - {alertname: SymblockDestageOverdue, eval_time: 1m}
+      - alertname: SymblockDestageOverdue
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {cluster: c, severity: warning}
+            exp_annotations:
+              summary: "1MiB of acknowledged writes are not on disk in time."
+
+  - interval: 1m
+    input_series:
       - series: symblock_cluster_slices{cluster="c",node="a",state="unmirrored"}
         values: 5x40
       - series: symblock_cluster_stopped{cluster="c",node="a"}

@@ -12,6 +12,16 @@ namespace symblock {
 namespace {
 
 constexpr size_t kFlushBatchSize = 64;
+constexpr uint64_t kOverdueQueueId = 0;
+// A flush's weight doubles at each step of its age, so a large one is not starved by small ones.
+constexpr Duration kFlushAgeStep = std::chrono::milliseconds(200);
+constexpr int64_t kMaxAgeStepCount = 3;
+constexpr uint32_t kMaxCommitBlockCount = 2;
+constexpr double kMaxCommitWindowUsage = 3;
+// A flush's batch that takes longer makes other destage yield, as a commit does.
+constexpr Duration kSlowFlushLatency = std::chrono::milliseconds(50);
+// A destaged block lowers the backlog by more than itself, because it raises the measured rate.
+constexpr int64_t kBacklogDivisor = 4;
 // Without pressure, small batches keep destage from delaying host requests (journal/destage.md).
 constexpr size_t kMinBatchSize = 16;
 // Longer iterations of the event loop hide larger batches, which save the pool syncs.
@@ -43,6 +53,32 @@ size_t get_partial_pass_size(const SliceHome& home) {
                             kBlocksPerExtent);
 }
 
+size_t get_window_size(const SpaceAccount& account) {
+  const size_t size = account.flush_window.get_size(account.rate.get_in_flight_count());
+  // While only overdue passes use the window, the limit of other destage applies too.
+  if (account.flush_window.queued_count != 0) return size;
+  return std::min<size_t>(size, account.rate.get_in_flight_limit());
+}
+
+// Returns how many more blocks the replicas of `home` may have in flight, up to one extent.
+int64_t get_in_flight_headroom(const SliceHome& home) {
+  int64_t headroom = kBlocksPerExtent;
+  if (!is_rule_enabled("limit_dirty_blocks_by_rate")) return headroom;
+  for (const SpaceAccount* account : home.space.get_accounts()) {
+    const size_t block_count =
+        account->rate.get_in_flight_count() -
+        std::min(account->rate.get_in_flight_count(), account->flush_window.get_in_flight_count());
+    headroom =
+        std::min(headroom, account->rate.get_in_flight_limit() - static_cast<int64_t>(block_count));
+  }
+  return headroom;
+}
+
+double get_window_usage(const SpaceAccount& account) {
+  return static_cast<double>(account.flush_window.get_in_flight_count()) /
+         static_cast<double>(get_window_size(account));
+}
+
 }  // namespace
 
 DestageScheduler::DestageScheduler(ShardContext& context)
@@ -62,15 +98,58 @@ void DestageScheduler::enqueue_flush(SliceHome& home, const PassPointer& pass) {
   QueuedPass& entry = queued_passes_.acquire();
   entry.home = &home;
   entry.pass = pass;
-  entry.queue_id =
-      pass == home.get_destager().get_pass() ? home.get_first_key() : pass->blocks.back().volume_id;
+  const bool is_overdue = pass == home.get_destager().get_pass();
+  entry.queue_id = is_overdue ? kOverdueQueueId : pass->blocks.back().volume_id;
   entry.block_count = std::min(pass->blocks.size(), kMinBatchSize);
-  flush_queue_.push(entry, context_.scheduler.get_credits().get_weight(entry.queue_id));
+  if (!is_overdue) {
+    const Timestamp now = context_.reactor.get_time();
+    if (!pass->queue_time) pass->queue_time = now;
+    const int64_t step_count =
+        std::min((now - *pass->queue_time) / kFlushAgeStep, kMaxAgeStepCount);
+    entry.weight = context_.scheduler.get_credits().get_weight(entry.queue_id) << step_count;
+  }
+  entry.accounts = home.space.get_accounts();
+  entry.unsent_count = is_overdue ? 0 : pass->blocks.size();
+  for (SpaceAccount* account : entry.accounts) {
+    account->flush_window.queued_count += entry.unsent_count;
+  }
+  push_pass(entry, flush_queue_);
 }
 
-void DestageScheduler::handle_batch_end(WorkClass work_class, size_t block_count) {
-  context_.scheduler.remove_in_flight(work_class, block_count);
-  context_.scheduler.record_destage(block_count, context_.is_space_critical());
+void DestageScheduler::push_pass(QueuedPass& entry, FairQueue<QueuedPass>& queue) {
+  constexpr size_t kMaxVolumeCount = kMinBatchSize * kMaxVolumeWeight / kDefaultVolumeWeight;
+  const size_t volume_count = std::clamp<size_t>(queue.get_volume_count(), 1, kMaxVolumeCount);
+  queue.push(entry, entry.queue_id == kOverdueQueueId
+                        ? static_cast<uint32_t>(volume_count) * kDefaultVolumeWeight
+                        : entry.weight);
+}
+
+DestageBatch DestageScheduler::start_batch(const HomeContext& home, WorkClass work_class,
+                                           size_t block_count) {
+  context_.scheduler.add_in_flight(work_class, block_count);
+  DestageBatch batch{work_class, block_count, context_.reactor.get_time()};
+  if (work_class == WorkClass::kFlush) batch.windows = home.space.get_accounts();
+  for (SpaceAccount* account : batch.windows) account->flush_window.record_request(block_count);
+  return batch;
+}
+
+void DestageScheduler::handle_batch_end(const DestageBatch& batch, PoolStatus status) {
+  context_.scheduler.remove_in_flight(batch.work_class, batch.block_count);
+  context_.scheduler.record_destage(batch.block_count, context_.is_space_critical());
+  const Timestamp now = context_.reactor.get_time();
+  for (SpaceAccount* account : batch.windows) {
+    if (status != PoolStatus::kOk) {
+      account->flush_window.record_failure(batch.block_count);
+      continue;
+    }
+    account->flush_window.record_reply(batch.block_count, batch.send_time, now,
+                                       context_.reactor.get_input_delay());
+    if (now - batch.send_time > kSlowFlushLatency &&
+        context_.write_throttle.has_flushing_volumes()) {
+      commit_tick_count_ = kCommitTickCount;
+    }
+  }
+  should_check_backlog_ |= has_backlog_;
   check_pressure();
 }
 
@@ -88,6 +167,13 @@ void DestageScheduler::handle_tick() {
   is_busy_ = request_count >= kMinBusyRequestCount && is_rule_enabled("pace_flushes");
   if (commit_tick_count_ != 0) --commit_tick_count_;
   if (context_.flusher.has_recent_commit()) commit_tick_count_ = kCommitTickCount;
+  const bool is_destage_limited = is_background_paused() || !context_.scheduler.can_send_destage(
+                                                                DestagePriority::kBesideCommits);
+  context_.space_ledger.for_each_account([&](SpaceAccount& account) {
+    account.rate.handle_tick(context_.reactor.get_time(), is_destage_limited);
+    account.rate.update_excess(account.held.data_block_count, is_destage_limited);
+  });
+  check_backlog();
   check_pressure();
   start_age_passes();
   if (is_rule_enabled("drop_deleted_blocks")) drop_deleted_blocks();
@@ -149,22 +235,63 @@ void DestageScheduler::add_deadline(const CachedSlice& slice) {
   deadlines_.emplace(slice.get_destage_deadline(), slice.get_first_key());
 }
 
+FairQueue<QueuedPass>* DestageScheduler::find_window_queue(const QueuedPass& entry) {
+  const SpaceAccount* fullest_account = nullptr;
+  double max_usage = 0;
+  // A small flush would spend longer waiting for a reply than it adds to the pool's queue.
+  const double usage_limit = entry.block_count <= kMaxCommitBlockCount ? kMaxCommitWindowUsage : 1;
+  for (const SpaceAccount* account : entry.accounts) {
+    const double usage = get_window_usage(*account);
+    if (usage < usage_limit || usage <= max_usage) continue;
+    max_usage = usage;
+    fullest_account = account;
+  }
+  return fullest_account != nullptr && is_rule_enabled("size_flush_window")
+             ? &window_queues_[fullest_account->shard]
+             : nullptr;
+}
+
+size_t DestageScheduler::send_flush_batch(QueuedPass& entry, size_t max_block_count) {
+  const HomePointer home = std::move(entry.home);
+  const PassPointer pass = std::exchange(entry.pass, {}).lock();
+  for (SpaceAccount* account : entry.accounts) {
+    const size_t in_flight_count = account->flush_window.get_in_flight_count();
+    const size_t size = std::max(get_window_size(*account), in_flight_count + kMinBatchSize);
+    max_block_count = std::min(max_block_count, size - in_flight_count);
+    account->flush_window.queued_count -= entry.unsent_count;
+  }
+  queued_passes_.release(entry);
+  if (!pass || home->is_closed()) return 0;
+  pass->is_queued = false;
+  const size_t block_count = home->get_destager().send_batch(
+      pass, WorkClass::kFlush, std::min(max_block_count, kFlushBatchSize));
+  if (block_count == 0 && pass->handle_progress) pass->handle_progress();
+  if (home->get_destager().can_queue_pass(*pass)) enqueue_flush(*home, pass);
+  return block_count;
+}
+
 void DestageScheduler::send_flush_batches() {
   size_t budget = is_busy_ ? background_batch_size_ : SIZE_MAX;
-  while (!flush_queue_.empty() && context_.scheduler.can_send_destage(DestagePriority::kFlush)) {
-    if (budget == 0) return context_.request_batch();
-    QueuedPass& entry = flush_queue_.pop();
-    const HomePointer home = std::move(entry.home);
-    const PassPointer pass = std::exchange(entry.pass, {}).lock();
-    queued_passes_.release(entry);
-    if (!pass || home->is_closed()) continue;
-    pass->is_queued = false;
-    const size_t block_count =
-        home->get_destager().send_batch(pass, WorkClass::kFlush, std::min(budget, kFlushBatchSize));
-    budget -= std::min(budget, block_count);
-    if (block_count == 0 && pass->handle_progress) pass->handle_progress();
-    if (home->get_destager().can_queue_pass(*pass)) enqueue_flush(*home, pass);
+  const auto can_send = [&] {
+    if (!context_.scheduler.can_send_destage(DestagePriority::kFlush)) return false;
+    if (budget == 0) context_.request_batch();
+    return budget != 0;
+  };
+  const auto send_next_batch = [&](QueuedPass& entry) {
+    budget -= std::min(budget, send_flush_batch(entry, budget));
+  };
+  for (auto& [shard, queue] : window_queues_) {
+    const SpaceAccount& account = context_.space_ledger.get_account(shard);
+    while (!queue.empty() && get_window_usage(account) < 1 && can_send()) {
+      send_next_batch(queue.pop());
+    }
   }
+  while (!flush_queue_.empty() && can_send()) {
+    QueuedPass& entry = flush_queue_.pop();
+    FairQueue<QueuedPass>* queue = find_window_queue(entry);
+    queue != nullptr ? push_pass(entry, *queue) : send_next_batch(entry);
+  }
+  std::erase_if(window_queues_, [](const auto& entry) { return entry.second.empty(); });
 }
 
 void DestageScheduler::send_batches() {
@@ -183,11 +310,14 @@ void DestageScheduler::send_batches() {
     start_dirty_limit_passes();
   }
 
+  if (std::exchange(should_check_backlog_, false)) start_backlog_passes();
+
   bool may_send_background = !is_background_paused();
   size_t pressure_budget =
       std::max(kMinPressureBlockCount, background_batch_size_ / kBatchBlocksPerRequest);
   // Writes that wait for destage gain nothing from short iterations.
-  if (context_.space_ledger.needs_destage() && context_.space_ledger.has_waiters()) {
+  if ((context_.space_ledger.needs_destage() && context_.space_ledger.has_waiters()) ||
+      context_.write_throttle.has_writes_above_limit()) {
     pressure_budget = SIZE_MAX;
   }
   while (context_.scheduler.can_send_destage(DestagePriority::kUrgent)) {
@@ -195,20 +325,23 @@ void DestageScheduler::send_batches() {
     if (queue_.empty()) break;
     const HomePointer home = queue_.front();
     const bool is_background = !home->is_closed() && !home->is_destage_urgent();
-    if (is_background && (!may_send_background ||
-                          !context_.scheduler.can_send_destage(DestagePriority::kBackground))) {
-      // Only a home whose destage is urgent may still send.
-      const auto urgent_home = std::ranges::find_if(queue_, [](const HomePointer& other) {
-        return other->is_closed() || other->is_destage_urgent();
-      });
-      if (urgent_home == queue_.end()) {
-        if (should_check_pressure_ && start_pressure_passes()) continue;
+    const bool can_send_background =
+        may_send_background && context_.scheduler.can_send_destage(DestagePriority::kBackground);
+    const auto can_send = [&](const HomePointer& other) {
+      return other->is_closed() || ((can_send_background || other->is_destage_urgent()) &&
+                                    get_in_flight_headroom(*other) > 0);
+    };
+    if (!can_send(home)) {
+      const auto ready_home = std::ranges::find_if(queue_, can_send);
+      if (ready_home == queue_.end()) {
+        if (should_check_pressure_ && is_background && start_pressure_passes()) continue;
         break;
       }
-      std::iter_swap(queue_.begin(), urgent_home);
+      std::iter_swap(queue_.begin(), ready_home);
       continue;
     }
-    size_t batch_size = kBlocksPerExtent;
+    size_t batch_size =
+        home->is_closed() ? 0 : std::max<size_t>(get_in_flight_headroom(*home), kFlushBatchSize);
     if (is_background) {
       // Background batches grow when homes wait for their turn.
       batch_size = std::min(batch_size, background_batch_size_ * queue_.size());
@@ -236,6 +369,53 @@ void DestageScheduler::start_dirty_limit_passes() {
   for (SliceHome* home : context_.slices.get_homes()) {
     if (!home->get_destager().can_start_pass() || !home->space.needs_destage()) continue;
     home->get_destager().start_data_blocks_pass(get_partial_pass_size(*home));
+  }
+}
+
+// These passes also measure the rate, so on a fast pool a few of them end the backlog.
+void DestageScheduler::start_backlog_passes() {
+  const bool has_waiting_writes = context_.write_throttle.has_writes_above_limit();
+  std::map<const SpaceAccount*, int64_t> budgets;
+  context_.space_ledger.for_each_account([&](const SpaceAccount& account) {
+    const int64_t backlog = account.get_backlog();
+    if (backlog <= 0) return;
+    budgets[&account] = std::min(has_waiting_writes ? backlog : backlog / kBacklogDivisor + 1,
+                                 account.rate.get_in_flight_limit()) -
+                        static_cast<int64_t>(account.rate.get_in_flight_count());
+  });
+  has_backlog_ = !budgets.empty() && is_rule_enabled("limit_dirty_blocks_by_rate");
+  const auto has_budget = [&] {
+    return std::ranges::any_of(budgets, [](const auto& entry) { return entry.second > 0; });
+  };
+  if (!has_backlog_ || !has_budget()) return;
+  const auto charge_pass = [&](SliceHome& home) {
+    for (const SpaceAccount* account : home.space.get_accounts()) {
+      const auto entry = budgets.find(account);
+      if (entry != budgets.end())
+        entry->second -= std::ssize(home.get_destager().get_pass()->blocks);
+    }
+  };
+  const auto is_exhausted = [&](const SpaceAccount* account) {
+    const auto entry = budgets.find(account);
+    return entry != budgets.end() && entry->second <= 0;
+  };
+  // Passes by age go first, because theirs are the oldest blocks.
+  const auto& homes = context_.slices.get_homes();
+  for (SliceHome* home : homes) {
+    const DestagePass& pass = *home->get_destager().get_pass();
+    if (!pass.blocks.empty() && (pass.is_queued || pass.in_flight_count != 0)) charge_pass(*home);
+  }
+  for (size_t count = 0; count < homes.size() && has_budget(); ++count) {
+    backlog_home_index_ = (backlog_home_index_ + 1) % homes.size();
+    SliceHome& home = *homes[backlog_home_index_];
+    if (!home.get_destager().can_start_pass() || !home.space.has_backlog() ||
+        std::ranges::any_of(home.space.get_accounts(), is_exhausted) ||
+        !context_.pool.can_write(home.get_first_key())) {
+      continue;
+    }
+    home.get_destager().start_data_blocks_pass(
+        std::max(get_partial_pass_size(home), has_waiting_writes ? kFlushBatchSize : 0));
+    charge_pass(home);
   }
 }
 

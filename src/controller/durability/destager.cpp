@@ -14,6 +14,10 @@ constexpr Duration kFullPoolRetryDelay = std::chrono::seconds(1);
 // Flushes and write-through overtake other destage, also in the pool. A pass joins them after this
 // fraction of max_dirty_age, so no load can starve it.
 constexpr int kOverdueDivisor = 10;
+// Without a backlog, a pass shares the pool with at most this many passes of its size.
+constexpr uint64_t kConcurrentPassCount = 8;
+// Sweeps and the copies of a deadline are less exact than this.
+constexpr Duration kOverdueReportDelay = std::chrono::seconds(1);
 
 // Leaves a pass the time to become overdue, and as much again to finish within max_dirty_age.
 Duration get_pass_period(const ControllerOptions& options) {
@@ -83,7 +87,50 @@ void Destager::check_deadline() {
     home_.shard.destage_scheduler.add_deadline(home_.cache);
     return;
   }
-  age_pass_start_time_ = now;
+  start_age_pass();
+}
+
+Duration Destager::estimate_pass_duration() const {
+  std::chrono::duration<double> duration{};
+  for (const SpaceAccount* account : home_.space.get_accounts()) {
+    const std::optional<double> rate = account->rate.get_busy_rate();
+    if (!rate) continue;
+    uint64_t block_count = account->held.data_block_count;
+    if (account->get_backlog() <= 0) {
+      block_count = std::min(block_count, kConcurrentPassCount * home_.cache.get_dirty_count());
+    }
+    duration = std::max(duration, decltype(duration)(static_cast<double>(block_count) / *rate));
+  }
+  return std::min(std::chrono::duration_cast<Duration>(duration),
+                  home_.shard.options.max_dirty_age / 2);
+}
+
+void Destager::handle_sweep() {
+  const Timestamp now = home_.shard.reactor.get_time();
+  if (home_.cache.get_dirty_count() == 0) {
+    clean_time_ = now;
+    return;
+  }
+  const Duration lead_time =
+      estimate_pass_duration() - home_.shard.options.max_dirty_age / kOverdueDivisor;
+  if (!age_pass_start_time_ && lead_time > Duration::zero() &&
+      now + lead_time >= home_.cache.get_destage_deadline() &&
+      is_rule_enabled("start_long_passes_early")) {
+    start_age_pass();
+  }
+}
+
+// The last finished pass by age started no earlier than one period before the deadline.
+size_t Destager::count_overdue_blocks() const {
+  const ControllerOptions& options = home_.shard.options;
+  const Timestamp oldest_write_time =
+      std::max(clean_time_, home_.cache.get_destage_deadline() - get_pass_period(options));
+  const Duration age = home_.shard.reactor.get_time() - oldest_write_time;
+  return age > options.max_dirty_age + kOverdueReportDelay ? home_.cache.get_dirty_count() : 0;
+}
+
+void Destager::start_age_pass() {
+  age_pass_start_time_ = home_.shard.reactor.get_time();
   age_listing_ = std::make_unique<AgeListing>(
       AgeListing{.cursor = {home_.cache, DirtyBlockCursor::Order::kOldestFirst},
                  .old_version = std::exchange(age_pass_version_, home_.cache.get_last_version())});
@@ -113,7 +160,8 @@ bool Destager::list_aged_blocks() {
 void Destager::finish_age_pass() {
   const Duration period = get_pass_period(home_.shard.options);
   const Timestamp start_time = *std::exchange(age_pass_start_time_, std::nullopt);
-  const Duration lateness = (start_time - home_.cache.get_destage_deadline()) % period;
+  const Duration lateness =
+      std::max(start_time - home_.cache.get_destage_deadline(), Duration::zero()) % period;
   home_.cache.set_destage_deadline(start_time - lateness + period);
   home_.shard.destage_scheduler.add_deadline(home_.cache);
   // The mirror of a clean slice gets the deadline with the progress that follows the next write.
@@ -205,15 +253,15 @@ size_t Destager::send_batch(const PassPointer& pass, WorkClass work_class, size_
   };
   // The scheduler gets its credit back even if the home closes.
   const auto release_credit =
-      [&scheduler = shard.destage_scheduler, work_class, block_count = slots.size(),
+      [&scheduler = shard.destage_scheduler,
+       batch = shard.destage_scheduler.start_batch(home_, work_class, slots.size()),
        callback = home_.bind_pool_callback(handle_reply)](PoolStatus status, ByteSpan body) {
-        scheduler.handle_batch_end(work_class, block_count);
+        scheduler.handle_batch_end(batch, status);
         callback(status, body);
       };
   writer_.send_records(pass->is_urgent, slots.size() * kEncodedSlotSize, write_slots,
                        release_credit);
   ++pass->in_flight_count;
-  shard.scheduler.add_in_flight(work_class, slots.size());
   return slots.size();
 }
 

@@ -17,8 +17,9 @@ struct DestagePass {
   std::vector<BlockAddress> blocks;  // Unsent. The last goes first.
   size_t in_flight_count = 0;        // Of batches.
   Timestamp retry_time{};
-  bool is_urgent = false;  // A host waits for it, or it is overdue.
-  bool is_queued = false;  // In the DestageScheduler.
+  std::optional<Timestamp> queue_time;  // At which a flush's pass was first queued.
+  bool is_urgent = false;               // A host waits for it, or it is overdue.
+  bool is_queued = false;               // In the DestageScheduler.
   bool was_pool_full = false;
   bool is_for_single_replica = false;  // For a shutdown. Its blocks stay dirty.
   // If set, it runs after each reply, and after each turn in which the pass has sent nothing.
@@ -50,6 +51,10 @@ class Destager {
   // Destages every dirty block if the slice's deadline has passed. Otherwise it has the scheduler
   // call again at that time.
   void check_deadline();
+  // Starts the pass by age early, if the pool's rate would not let it finish in time.
+  void handle_sweep();
+  // Returns the slice's dirty blocks if the oldest may be older than max_dirty_age, or else 0.
+  [[nodiscard]] size_t count_overdue_blocks() const;
   void advance_pass();
 
  private:
@@ -61,6 +66,8 @@ class Destager {
     std::vector<BlockAddress> blocks;
   };
 
+  [[nodiscard]] Duration estimate_pass_duration() const;
+  void start_age_pass();
   // Returns true once it has started the pass.
   bool list_aged_blocks();
   std::vector<const Slot*> take_slots(DestagePass& pass, size_t max_block_count);
@@ -72,7 +79,8 @@ class Destager {
   DurableWriter& writer_;
   BlockRepairer& repairer_;
   PassPointer pass_;
-  Timestamp overdue_time_{};  // From then on, the pass has the priority of a flush.
+  Timestamp overdue_time_{};                 // From then on, the pass has the priority of a flush.
+  Timestamp clean_time_ = Timestamp::min();  // Of the last sweep that found no dirty block.
   std::optional<Timestamp> age_pass_start_time_;  // While the pass has every block of that time.
   std::unique_ptr<AgeListing> age_listing_;       // Until that pass has its blocks.
   WriteVersion age_pass_version_ = 0;             // The last record before the newest pass by age.

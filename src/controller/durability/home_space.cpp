@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/test_hooks.hpp"
 #include "controller/home/slice_home.hpp"
 #include "controller/shard_context.hpp"
 
@@ -25,10 +26,14 @@ void HomeSpace::set_accounts(AccountList accounts) {
   SpaceLedger& ledger = home_.shard.space_ledger;
   for (SpaceAccount* account : std::exchange(accounts_, std::move(accounts))) {
     account->held.data_block_count -= block_count_;
+    account->home_block_count -= block_count_;
+    account->rate.add_excess_blocks(-static_cast<int64_t>(block_count_));
     ledger.schedule_account(*account);
   }
   for (SpaceAccount* account : accounts_) {
     account->held.data_block_count += block_count_;
+    account->home_block_count += block_count_;
+    account->rate.add_excess_blocks(static_cast<int64_t>(block_count_));
     account->reported_held.reset();
     ledger.schedule_account(*account);
   }
@@ -39,6 +44,7 @@ void HomeSpace::update_accounts() {
   if (block_count_ == previous_count) return;
   for (SpaceAccount* account : accounts_) {
     account->held.data_block_count += block_count_ - previous_count;
+    account->home_block_count += block_count_ - previous_count;
     home_.shard.space_ledger.schedule_account(*account);
   }
 }
@@ -51,6 +57,12 @@ bool HomeSpace::requires_overwrite(uint32_t block_count) const {
 
 bool HomeSpace::needs_destage() const {
   return std::ranges::any_of(accounts_, &SpaceAccount::needs_destage);
+}
+
+bool HomeSpace::has_backlog() const {
+  return std::ranges::any_of(
+             accounts_, [](const SpaceAccount* account) { return account->get_backlog() > 0; }) &&
+         is_rule_enabled("limit_dirty_blocks_by_rate");
 }
 
 bool HomeSpace::has_credit(uint32_t block_count) const {

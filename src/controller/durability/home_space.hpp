@@ -21,6 +21,8 @@ class HomeSpace {
   // Whether a replica has space for `block_count` blocks only if they are allocated already.
   [[nodiscard]] bool requires_overwrite(uint32_t block_count) const;
   [[nodiscard]] bool needs_destage() const;
+  // Whether a replica lacks so many blocks for its rate that they need an early destage.
+  [[nodiscard]] bool has_backlog() const;
   // Whether every replica's credit covers `block_count` blocks, and no other write waits for it.
   [[nodiscard]] bool has_credit(uint32_t block_count) const;
   // Whether a replica has yet to learn of blocks that this shard holds.

@@ -10,6 +10,11 @@
 
 namespace symblock {
 
+PoolClient::PoolLink::PoolLink(PoolClient& client, ShardId shard)
+    : Link(client.messenger_, shard),
+      rate(client.ledger_.get_account(shard).rate),
+      client_(client) {}
+
 bool PoolClient::PoolLink::handle_reply(const Message& message) {
   ByteSpan body = message.body;
   const auto reply = consume_value<PoolReply>(body);
@@ -118,8 +123,11 @@ void PoolClient::mark_overdue_operations() {
   }
 }
 
-void PoolClient::stop_waiting(const PoolOperation& operation, PoolLink& link) {
+void PoolClient::stop_waiting(const PoolOperation& operation, PoolLink& link, bool is_successful) {
   --link.pending_count;
+  if (operation.written_block_count != 0) {
+    link.rate.record_reply(reactor_.get_time(), operation.written_block_count, is_successful);
+  }
   if (!operation.is_overdue || !operation.host_work) return;
   --link.overdue_counts[*operation.host_work];
   --overdue_count_;
@@ -132,8 +140,12 @@ void PoolClient::send_write(PoolWriteRequest request, size_t payload_size,
   if (!is_rule_enabled("two_pool_replicas")) operation->pending_links = {operation->source};
   if ((request.flags & kPoolWriteIsUrgent) != 0) operation->host_work = kUrgentWrite;
   request.tag = next_tag_;
+  operation->written_block_count = payload_size / kBlockSize;
   for (PoolLink* link : operation->pending_links) {
     link->sampler.record_request(LinkRequestKind::kPoolWrite, next_tag_);
+    if (operation->written_block_count != 0) {
+      link->rate.record_request(reactor_.get_time(), operation->written_block_count);
+    }
     write_payload(store_value(
         link->get_channel()->append_frame(MessageType::kPoolWrite, sizeof request + payload_size),
         request));
@@ -271,7 +283,7 @@ void PoolClient::handle_reply(PoolLink& link, const PoolReply& reply, ByteSpan b
   const auto position = std::ranges::find(operation.pending_links, &link);
   if (position == operation.pending_links.end()) return;
   operation.pending_links.erase(position);
-  stop_waiting(operation, link);
+  stop_waiting(operation, link, reply.status == PoolStatus::kOk);
   if (reply.status != PoolStatus::kOk) {
     finish_operation(reply.tag, reply.status, body);
   } else if (operation.pending_links.empty()) {
@@ -286,7 +298,7 @@ void PoolClient::finish_operation(uint64_t tag, PoolStatus status, ByteSpan body
   const auto entry = operations_.find(tag);
   const PoolOperation operation = std::move(entry.value());
   operations_.erase(entry);
-  for (PoolLink* link : operation.pending_links) stop_waiting(operation, *link);
+  for (PoolLink* link : operation.pending_links) stop_waiting(operation, *link, false);
   operation.callback(status, body);
 }
 

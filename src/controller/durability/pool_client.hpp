@@ -17,6 +17,7 @@
 
 namespace symblock {
 
+class PoolRate;
 class SpaceLedger;
 
 class PoolClient {
@@ -28,9 +29,10 @@ class PoolClient {
   // Writes a request's payload, of the announced size.
   using PayloadWriter = std::function<void(std::byte*)>;
 
-  PoolClient(Messenger& messenger, ControlPort& control, SpaceLedger& ledger, CellTable& cells,
-             ShardMetrics& metrics)
-      : messenger_(messenger),
+  PoolClient(const Reactor& reactor, Messenger& messenger, ControlPort& control,
+             SpaceLedger& ledger, CellTable& cells, ShardMetrics& metrics)
+      : reactor_(reactor),
+        messenger_(messenger),
         control_(control),
         ledger_(ledger),
         sequence_table_(cells, metrics) {}
@@ -96,8 +98,9 @@ class PoolClient {
 
   class PoolLink final : public Link {
    public:
-    PoolLink(PoolClient& client, ShardId shard) : Link(client.messenger_, shard), client_(client) {}
+    PoolLink(PoolClient& client, ShardId shard);
 
+    PoolRate& rate;
     size_t pending_count = 0;  // Operations that wait for this link.
     std::array<size_t, kHostWorkCount> overdue_counts{};
 
@@ -118,6 +121,7 @@ class PoolClient {
     RoutingKey key = 0;
     std::optional<HostWork> host_work;
     bool is_overdue = false;
+    uint32_t written_block_count = 0;
     std::optional<MapVersion> pool_epoch;
     PoolLink* source = nullptr;  // The in-sync replica whose reply body counts.
     ByteVector body;             // The source's reply, while other replicas have not answered.
@@ -138,12 +142,13 @@ class PoolClient {
   uint64_t add_shard_operation(PoolLink& link, Callback callback);
   [[nodiscard]] bool has_matching_link(RoutingKey key, const auto& is_matching) const;
   [[nodiscard]] bool has_overdue_operation(RoutingKey key, HostWork work) const;
-  void stop_waiting(const PoolOperation& operation, PoolLink& link);
+  void stop_waiting(const PoolOperation& operation, PoolLink& link, bool is_successful);
   void handle_reply(PoolLink& link, const PoolReply& reply, ByteSpan body);
   void finish_operation(uint64_t tag, PoolStatus status, ByteSpan body);
   void fail_operations(PoolStatus status,
                        const std::function<bool(const PoolOperation&)>& is_failed);
 
+  const Reactor& reactor_;
   Messenger& messenger_;
   ControlPort& control_;
   SpaceLedger& ledger_;

@@ -158,6 +158,7 @@ void ShardFlusher::start_round(const RoundPointer& round) {
     record_probe("controller.flush_step");
     home.get_flusher().start_flush(round);
   });
+  if (round->pending_part_count > 1) context_.write_throttle.record_flush(round->volume_id);
   finish_part(*round, IoStatus::kOk);
 }
 

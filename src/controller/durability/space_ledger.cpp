@@ -72,6 +72,7 @@ SpaceAccount& SpaceLedger::get_account(ShardId shard) {
   const auto [entry, is_new] = accounts_.try_emplace(shard);
   if (is_new) {
     entry->second.shard = shard;
+    entry->second.rate.set_max_dirty_age(context_.options.max_dirty_age);
     schedule_account(entry->second);
   }
   return entry->second;

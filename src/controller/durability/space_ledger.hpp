@@ -9,6 +9,8 @@
 #include <vector>
 
 #include "base/intrusive_list.hpp"
+#include "controller/durability/flush_window.hpp"
+#include "controller/durability/pool_rate.hpp"
 #include "map/cluster_map.hpp"
 #include "wire/pool_messages.hpp"
 
@@ -87,12 +89,17 @@ struct SpaceAccount {
   [[nodiscard]] bool can_purge() const { return (report.flags & kPoolCanPurge) != 0; }
   [[nodiscard]] bool needs_destage() const { return (report.flags & kPoolNeedsDestage) != 0; }
   [[nodiscard]] bool needs_floors() const { return (report.flags & kPoolNeedsFloors) != 0; }
+  [[nodiscard]] int64_t get_headroom() const { return rate.get_headroom(held.data_block_count); }
+  [[nodiscard]] int64_t get_backlog() const { return rate.get_backlog(held.data_block_count); }
 
   ShardId shard;
   PoolReply report;    // The last one that described the space.
   PoolSpace held;      // By the homes' dirty and logged blocks, and by reservations.
   int64_t credit = 0;  // Negative while blocks are held that the pool shard does not know of.
   IntrusiveList<SpaceReservation, &SpaceReservation::hook_> waiters;
+  uint64_t home_block_count = 0;  // The part of `held` that is dirty or logged.
+  PoolRate rate;
+  FlushWindow flush_window;
   std::optional<PoolSpace> reported_held;  // Empty if the pool shard may have forgotten it.
   uint64_t inherited_block_count = 0;
   MapVersion checked_map_version = 0;  // At which the waiters were woken, because its node is down.
@@ -109,6 +116,11 @@ class SpaceLedger {
 
   // Returns those of the replicas that take writes, or will be the first to, ordered by shard.
   AccountList list_accounts(const BaseSlice& base);
+  // The reference stays valid for the life of the ledger.
+  SpaceAccount& get_account(ShardId shard);
+  void for_each_account(auto&& visit) {
+    for (auto& [shard, account] : accounts_) visit(account);
+  }
   // Makes finish_batch examine `account`, after a change of its fields.
   void schedule_account(SpaceAccount& account) {
     if (!std::exchange(account.is_scheduled, true)) scheduled_accounts_.push_back(&account);
@@ -123,7 +135,6 @@ class SpaceLedger {
   void finish_batch();
 
  private:
-  SpaceAccount& get_account(ShardId shard);
   void set_flags(SpaceAccount& account, uint32_t flags);
   static void serve_waiters(SpaceAccount& account);
   [[nodiscard]] static bool needs_request(const SpaceAccount& account);

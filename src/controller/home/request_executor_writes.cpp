@@ -183,7 +183,8 @@ std::optional<RequestExecutor::Outcome> RequestExecutor::reserve_space(Request& 
 std::optional<RequestExecutor::Outcome> RequestExecutor::admit_write(Request& request) {
   // A part cannot fail, and its coordinator has reserved its blocks. That reservation ends with the
   // intent, so the pool must keep up with what this shard takes over.
-  if (request.is_part() && home_.space.is_overdrawn()) {
+  if (request.is_part() && (home_.space.is_overdrawn() ||
+                            home_.shard.write_throttle.should_delay_part(request, home_))) {
     home_.block_on_space();
     return Outcome::kNeedsEvent;
   }

@@ -45,7 +45,7 @@ bool SliceHome::add_revoked_writes(std::set<RevokedWrite>& writes) const {
 
 bool SliceHome::is_destage_urgent() const {
   return shard.destage_scheduler.is_cache_under_pressure() || log_.needs_destage() ||
-         cleaner_.should_clean() || shard.space_ledger.needs_destage();
+         cleaner_.should_clean() || shard.space_ledger.needs_destage() || space.has_backlog();
 }
 
 void SliceHome::submit_request(Request& request) {
@@ -88,6 +88,7 @@ void SliceHome::handle_tick() {
 
 void SliceHome::handle_sweep() {
   log_.send_progress_if_stale();
+  destager_.handle_sweep();
   if (std::ranges::any_of(space.get_accounts(), &SpaceAccount::needs_floors)) {
     if (destager_.can_start_pass()) destager_.start_data_blocks_pass(SIZE_MAX);
     writer_.release_tombstones();

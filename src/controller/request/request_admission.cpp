@@ -270,6 +270,7 @@ void RequestAdmission::close_stalled_channel(Channel& channel) {
 
 void RequestAdmission::for_each_waiting_request(const std::function<void(Request&)>& visit) {
   context_.scheduler.for_each_deferred_request(visit);
+  context_.write_throttle.for_each_deferred_request(visit);
   context_.router.for_each_unforwarded_request(visit);
   for (Request& request : context_.router.get_requests()) {
     if (request.age_hook.is_linked() || (request.hold && HeldWrites::is_suspended(request)) ||

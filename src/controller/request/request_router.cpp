@@ -228,7 +228,7 @@ void RequestRouter::start_request(Request& request) {
   if (hot_ranges_.count_hot_keys() != 0 && hot_ranges_.is_hot(get_request_range(request.header))) {
     request.reply.is_range_hot = 1;
   }
-  route_request(request);
+  route_request(request, request.header.operation == IoOperation::kWrite && !request.is_part());
 }
 
 void RequestRouter::sample_request(Request& request) {
@@ -267,11 +267,12 @@ bool RequestRouter::is_mirror_busy(const Request& request) const {
 
 void RequestRouter::finish_batch() {
   if (!forward_queues_.empty()) advance_forward_queues();
+  context_.write_throttle.finish_batch();
   if (context_.scheduler.finish_batch()) context_.request_batch();
   context_.combiner.finish_batch();
 }
 
-void RequestRouter::route_request(Request& request) {
+void RequestRouter::route_request(Request& request, bool may_throttle) {
   request.read_sequence = 0;
   request.fetch.state = Fetch::State::kNone;
   request.space_verdict = nullptr;
@@ -283,6 +284,7 @@ void RequestRouter::route_request(Request& request) {
       record_probe("controller.completion_limit_reached");
       return finish_request(request, IoStatus::kRetry);
     }
+    if (may_throttle && context_.write_throttle.try_defer_write(request, *home)) return;
     home->submit_request(request);
   } else if ((request.header.flags & kIoCombine) == 0 ||
              !context_.combiner.try_add_request(request)) {

@@ -48,7 +48,8 @@ class RequestRouter final : public ScheduledRequestHandler {
   void handle_tick();
 
   // Passes `request` to its slice's home, here or elsewhere.
-  void route_request(Request& request);
+  // With `may_throttle`, a write first waits while the pool is behind.
+  void route_request(Request& request, bool may_throttle = false);
   // Sends `header` and the payload of `request` to the home, which is another shard. Returns kOk if
   // `callback` will get the reply, and otherwise the status for the requester.
   IoStatus send_to_home(const Request& request, IoRequest header, PeerLink::ReplyCallback callback);

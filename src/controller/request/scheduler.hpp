@@ -84,6 +84,9 @@ class Scheduler {
   void remove_in_flight(WorkClass work_class, size_t block_count) {
     in_flight_counts_[static_cast<size_t>(work_class)] -= block_count;
   }
+  [[nodiscard]] size_t get_in_flight_count(WorkClass work_class) const {
+    return in_flight_counts_[static_cast<size_t>(work_class)];
+  }
   // Throttled writes get a part of the space that destage has freed.
   void record_destage(size_t block_count, bool is_space_critical);
 
@@ -103,9 +106,6 @@ class Scheduler {
   [[nodiscard]] size_t get_fetch_limit(bool is_repair, size_t source_count) const;
 
  private:
-  [[nodiscard]] size_t get_in_flight_count(WorkClass work_class) const {
-    return in_flight_counts_[static_cast<size_t>(work_class)];
-  }
   [[nodiscard]] uint32_t get_bulk_limit() const {
     return small_work_tick_count_ != 0 ? kBulkBlockLimit : kBulkOnlyBlockLimit;
   }

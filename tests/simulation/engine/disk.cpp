@@ -33,10 +33,13 @@ class Disk::SimulatedFile final : public File {
         unreadable_offset >= offset && unreadable_offset < offset + buffer.size();
     const int error = draw_error(is_unreadable ? 1 : disk_.options_.read_error_probability);
     if (error == 0 && is_read_at_start) transfer();
-    schedule_completion(kDiskRead, [=, callback = std::move(callback)] {
-      if (error == 0 && !is_read_at_start) transfer();
-      callback(error);
-    });
+    schedule_completion(
+        kDiskRead,
+        [=, callback = std::move(callback)] {
+          if (error == 0 && !is_read_at_start) transfer();
+          callback(error);
+        },
+        disk_.queue_transfer(buffer.size()));
   }
 
   void write(uint64_t offset, ByteSpan buffer, Callback callback) override {
@@ -50,11 +53,14 @@ class Disk::SimulatedFile final : public File {
       store_bytes(block->data(), buffer.subspan(position, kBlockSize));
       blocks.push_back({offset + position, std::move(block)});
     }
-    schedule_completion(kDiskWrite, [this, id, error, callback = std::move(callback)] {
-      const auto write = writes_in_flight_.extract(id);
-      for (const auto& [offset, block] : write.mapped()) disk_.write_block(offset, block);
-      callback(error);
-    });
+    schedule_completion(
+        kDiskWrite,
+        [this, id, error, callback = std::move(callback)] {
+          const auto write = writes_in_flight_.extract(id);
+          for (const auto& [offset, block] : write.mapped()) disk_.write_block(offset, block);
+          callback(error);
+        },
+        disk_.queue_transfer(buffer.size()));
   }
 
   void sync(Callback callback) override {
@@ -128,6 +134,15 @@ class Disk::SimulatedFile final : public File {
 
 std::unique_ptr<File> Disk::open(SimulatedReactor& reactor) {
   return std::make_unique<SimulatedFile>(*this, reactor);
+}
+
+Duration Disk::queue_transfer(size_t size) {
+  if (options_.bytes_per_second == 0) return {};
+  const Timestamp now = world_->get_time();
+  transfer_end_time_ =
+      std::max(transfer_end_time_, now) +
+      Duration(std::chrono::seconds(size)) / static_cast<int64_t>(options_.bytes_per_second);
+  return transfer_end_time_ - now;
 }
 
 void Disk::store_block(BlockTable& table, uint64_t offset, BlockPointer block) {

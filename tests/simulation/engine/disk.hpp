@@ -36,6 +36,8 @@ struct DiskOptions {
   uint32_t stalled_operations = 0;  // These complete only once their bit is cleared.
   // A write of a block of zeros fails with error_code, like a hole in a full file system.
   bool rejects_zero_blocks = false;
+  // If not 0, reads and writes take turns to transfer their data at this rate, before their delay.
+  uint64_t bytes_per_second = 0;
 };
 
 class Disk {
@@ -74,6 +76,9 @@ class Disk {
   // Covers the first `write_count` block writes since the disk was created.
   void sync_blocks(uint64_t write_count, bool has_failed);
 
+  // Returns the time from now until the end of a transfer of `size` bytes.
+  Duration queue_transfer(size_t size);
+
   World* world_;
   uint64_t size_;
   DiskOptions options_;
@@ -81,6 +86,7 @@ class Disk {
   BlockTable durable_blocks_;
   std::vector<UnsyncedBlock> unsynced_blocks_;  // The most recent block writes, in order.
   uint64_t write_count_ = 0;
+  Timestamp transfer_end_time_{};  // Of the last queued transfer.
 };
 
 }  // namespace symblock::simulation

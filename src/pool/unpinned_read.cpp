@@ -28,6 +28,7 @@ Task<int> read_possibly_dead_slots(PoolStore& store, File& file,
   });
   if (dead_indexes.empty()) co_return error;
   std::vector<StoredBlock> dead_blocks;
+  dead_blocks.reserve(dead_indexes.size());
   for (const size_t index : dead_indexes) dead_blocks.push_back(blocks[index]);
   co_await store.get_log().wait_for_sealed_group();
   BlockReader second_reader;

@@ -38,6 +38,14 @@ ByteSpan get_fragment(const Request& request, uint32_t index) {
   return get_block_fragment(request.get_data(), request.header.offset, index);
 }
 
+// Whether the request's index-th block has no byte of the volume that the request leaves unchanged.
+bool replaces_last_block(const ClusterMap& map, const Request& request, uint32_t index) {
+  const IoRequest& header = request.header;
+  const Volume* volume = map.find_volume(header.volume_id);
+  return volume != nullptr && header.offset + header.length == volume->size &&
+         index == request.block_count - 1 && (index != 0 || header.offset % kBlockSize == 0);
+}
+
 }  // namespace
 
 RequestExecutor::Outcome RequestExecutor::try_write(Request& request) {
@@ -309,6 +317,12 @@ std::optional<RequestExecutor::Outcome> RequestExecutor::load_edge_blocks(Reques
     if (!block) continue;
     if (block->slot != nullptr && !repairer_.verify_slot(*block->slot)) return Outcome::kNeedsEvent;
     edges.is_damaged[edge] = compute_checksum(block->data) != block->checksum;
+    if (edges.is_damaged[edge] &&
+        replaces_last_block(home_.shard.get_map(), request, indexes[edge])) {
+      edges.is_damaged[edge] = false;
+      store_bytes(edges.contents[edge].data(), kZeroBlock);
+      continue;
+    }
     if (edges.is_damaged[edge] && request.part.operation != PartOperation::kLockAndApply)
       return finish_request(request, IoStatus::kDataLost);
     store_bytes(edges.contents[edge].data(), block->data);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 
 #include "management/replication_round.hpp"
 
@@ -21,13 +22,17 @@ class Replicator {
   [[noreturn]] void run_continuously(const RoundHandler& handle_round);
 
  private:
+  // Replaces both connections, and their maps.
+  void connect_clusters();
   // Returns the ID of the schedule's newest snapshot, or 0.
   SnapshotId fetch_newest_id();
   void wait_for_other_round(const SupersededError& error, Duration timeout);
   void run_reactor_for(Duration duration);
 
-  ClusterConnection& source_;
-  ClusterConnection target_;
+  ClusterConnection& command_connection_;  // Has the source's configuration, and the reactor.
+  ClientConfig target_config_;
+  std::unique_ptr<ClusterConnection> source_;
+  std::unique_ptr<ClusterConnection> target_;
   ReplicationOptions replication_;
 };
 

@@ -472,8 +472,10 @@ std::byte* Channel::append_reply(uint64_t tag, size_t body_size) {
 void ChannelState::handle_input(ByteSpan bytes) { core.handle_input(*this, bytes); }
 
 void ChannelState::handle_close(int error) {
+  // A route or a firewall causes a socket's EACCES, which handlers would take for a refused key.
   core.get_channels().close_channel(
-      *this, error, error == 0 ? "the peer closed the connection" : describe_system_error(error));
+      *this, error == EACCES ? EHOSTUNREACH : error,
+      error == 0 ? "the peer closed the connection" : describe_system_error(error));
 }
 
 Messenger::Messenger(Reactor& reactor, MapStore& store, Identity identity, MessageHandler& handler,

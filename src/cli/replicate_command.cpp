@@ -51,11 +51,21 @@ void add_replicate_command(CLI::App& root, CommandOptions& client) {
       .add_flag("--accept-data-loss", replication.accept_data_loss,
                 "Overwrite copies of the volumes that have data which the source lacks")
       ->needs(once);
+  command
+      .add_flag("--switch", replication.switches,
+                "Turn copies into replicas if they have no write since the last common snapshot")
+      ->needs(once);
   command.add_flag("--detach", replication.detaches, "Overwrite them even if they are attached")
       ->needs(once);
   command
       .add_flag("--zero-lost-data", replication.zeroes_lost_data,
                 "Also erase the data that the source's pool has lost")
+      ->needs(once);
+  command
+      .add_option("--volume", replication.volume_names,
+                  "Apply the last four options only to this volume; may be repeated")
+      ->type_name("NAME")
+      ->allow_extra_args(false)
       ->needs(once);
 }
 

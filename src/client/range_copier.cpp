@@ -15,6 +15,22 @@ bool is_all_zeros(ByteSpan bytes) {
          std::memcmp(bytes.data(), bytes.data() + 1, bytes.size() - 1) == 0;
 }
 
+// Returns the blocks from `offset` up to the next that needs the other kind of request, and whether
+// they have only zeros. `data` has the bytes of `range`.
+std::pair<ByteRange, bool> find_run(ByteSpan data, ByteRange range, uint64_t offset) {
+  const uint64_t end_offset = range.offset + range.length;
+  const auto get_block = [&](uint64_t position) {
+    return data.subspan(position - range.offset,
+                        std::min(kBlockSize - position % kBlockSize, end_offset - position));
+  };
+  const bool is_hole = is_all_zeros(get_block(offset));
+  uint64_t run_end = offset;
+  while (run_end < end_offset && is_all_zeros(get_block(run_end)) == is_hole) {
+    run_end += get_block(run_end).size();
+  }
+  return {{offset, run_end - offset}, is_hole};
+}
+
 }  // namespace
 
 RangeCopier::RangeCopier(Client& source_client, Client& target_client, std::vector<CopyJob> jobs,
@@ -73,21 +89,23 @@ void RangeCopier::read_next_range(Transfer& transfer) {
                  {offset, std::min(length, job.source.size - offset)});
 }
 
-// Writes or trims the blocks from `offset` up to the next that needs the other request.
 void RangeCopier::write_run(Transfer& transfer, uint64_t offset) {
-  const uint64_t end_offset = transfer.range.offset + transfer.range.length;
-  const auto get_block = [&](uint64_t position) {
-    return ByteSpan(transfer.data)
-        .subspan(position - transfer.range.offset,
-                 std::min(kBlockSize - position % kBlockSize, end_offset - position));
-  };
-  const bool is_hole = is_all_zeros(get_block(offset));
-  uint64_t run_end = offset;
-  while (run_end < end_offset && is_all_zeros(get_block(run_end)) == is_hole) {
-    run_end += get_block(run_end).size();
+  if (!handle_range_) {
+    const auto [run, is_hole] = find_run(transfer.data, transfer.range, offset);
+    return submit_request(transfer, is_hole ? RequestType::kTrim : RequestType::kWrite, run);
   }
-  submit_request(transfer, is_hole ? RequestType::kTrim : RequestType::kWrite,
-                 {offset, run_end - offset});
+  while (offset < transfer.range.offset + transfer.range.length) {
+    const auto [run, is_hole] = find_run(transfer.data, transfer.range, offset);
+    handle_range_(static_cast<size_t>(transfer.job - jobs_.data()), run, is_hole);
+    offset += run.length;
+    copied_bytes_ += run.length;
+  }
+  finish_transfer(transfer);
+}
+
+void RangeCopier::finish_transfer(Transfer& transfer) {
+  buffered_bytes_ -= std::exchange(transfer.data, {}).size();
+  idle_transfers_.push_back(&transfer);
 }
 
 void RangeCopier::submit_request(Transfer& transfer, RequestType type, ByteRange range) {
@@ -103,9 +121,37 @@ void RangeCopier::submit_request(Transfer& transfer, RequestType type, ByteRange
   if (!result_) idle_transfers_.push_back(&transfer);
 }
 
+// After a failed read of a lost extent, reads its blocks one at a time. Returns whether it has
+// submitted a request. Otherwise it has cleared an `error` that stands for zeros.
+bool RangeCopier::continue_read(Transfer& transfer, int& error) {
+  const CopyJob& job = *transfer.job;
+  if (!job.is_extent_lost || !result_) return false;
+  uint64_t offset = transfer.offset + transfer.length;
+  if (error == EIO && job.is_extent_lost(transfer.offset)) {
+    error = 0;
+    std::memset(transfer.buffer, 0, transfer.length);
+    if (transfer.length > kBlockSize) offset = transfer.offset;
+  }
+  const uint64_t end_offset =
+      std::min(transfer.range.offset + transfer.range.length, job.source.size);
+  if (error != 0 || offset == end_offset) return false;
+  submit_request(transfer, RequestType::kRead,
+                 {offset, std::min<uint64_t>(kBlockSize, end_offset - offset)});
+  return true;
+}
+
 void RangeCopier::handle_completion(BlockRequest& request, int error) {
   auto& transfer = static_cast<Transfer&>(request);
   ++completed_request_count_;
+  if (request.type != RequestType::kRead || !continue_read(transfer, error)) {
+    advance_transfer(transfer, error);
+  }
+  start_transfers();
+  if (idle_transfers_.size() == transfers_.size()) callback_(result_);
+}
+
+void RangeCopier::advance_transfer(Transfer& transfer, int error) {
+  const BlockRequest& request = transfer;
   if (error != 0 && result_) {
     result_ = make_error(error, "a {} of {} bytes at offset {} of volume {} failed: {}",
                          request.type == RequestType::kRead    ? "snapshot read"
@@ -114,17 +160,14 @@ void RangeCopier::handle_completion(BlockRequest& request, int error) {
                          request.length, request.offset, request.volume.id,
                          describe_completion_error(error));
   }
-  const uint64_t next_offset =
-      request.offset + (request.type == RequestType::kRead ? 0 : request.length);
-  if (result_) copied_bytes_ += next_offset - request.offset;
+  const bool is_read = request.type == RequestType::kRead;
+  const uint64_t next_offset = is_read ? transfer.range.offset : request.offset + request.length;
+  if (result_ && !is_read) copied_bytes_ += request.length;
   if (result_ && next_offset < transfer.range.offset + transfer.range.length) {
     write_run(transfer, next_offset);
   } else {
-    buffered_bytes_ -= std::exchange(transfer.data, {}).size();
-    idle_transfers_.push_back(&transfer);
-    start_transfers();
+    finish_transfer(transfer);
   }
-  if (idle_transfers_.size() == transfers_.size()) callback_(result_);
 }
 
 }  // namespace symblock

@@ -33,8 +33,13 @@ std::vector<ByteRange> RangeScan::take_ranges(uint64_t end_offset) {
 
 void RangeScan::submit_query() {
   if (!result_ || offset_ >= handle_.size || ranges_.size() >= awaited_range_count_) return;
+  if (offset_ >= base_size_) handle_.base_cut_version = 0;
+  const uint64_t end_offset =
+      handle_.base_cut_version != 0 && base_size_ < handle_.size
+          ? std::min(handle_.size, (base_size_ + kBlockSize - 1) / kBlockSize * kBlockSize)
+          : handle_.size;
   const uint64_t length =
-      std::min(is_skipping_ ? handle_.size : kQueryLength, handle_.size - offset_);
+      std::min(is_skipping_ ? handle_.size : kQueryLength, end_offset - offset_);
   bitmap_.assign(is_skipping_ ? 0 : length / kBlockSize / 8 + 1, std::byte{});
   request_ = {.type = RequestType::kQueryAllocation,
               .volume = handle_,

@@ -12,10 +12,18 @@ struct ByteRange {
   uint64_t length = 0;
 };
 
+struct RangeQuery {
+  VolumeHandle handle;
+  // The size of the handle's base. Beyond it, the scan marks the blocks that are allocated. Those
+  // ranges may be in slices whose pool data was lost before the growth, where a diff fails.
+  uint64_t base_size = UINT64_MAX;
+};
+
 // While it is running, it must outlive its client.
 class RangeScan final : private CompletionHandler {
  public:
-  RangeScan(Client& client, const VolumeHandle& handle) : client_(client), handle_(handle) {}
+  RangeScan(Client& client, const RangeQuery& query)
+      : client_(client), handle_(query.handle), base_size_(query.base_size) {}
   RangeScan(const RangeScan&) = delete;
   RangeScan& operator=(const RangeScan&) = delete;
 
@@ -35,6 +43,7 @@ class RangeScan final : private CompletionHandler {
 
   Client& client_;
   VolumeHandle handle_;
+  uint64_t base_size_;
   size_t awaited_range_count_ = 0;
   uint64_t offset_ = 0;
   bool is_running_ = false;

@@ -31,8 +31,8 @@ std::vector<ByteRange> unite_ranges(const std::vector<ByteRange>& first,
 std::vector<ByteRange> list_damaged_ranges(const ReplicaCopy& copy) {
   std::vector<ByteRange> ranges;
   for (const uint64_t offset : copy.damaged_offsets) {
-    if (offset >= copy.target.size) break;
-    ranges.push_back({offset, std::min<uint64_t>(kExtentSize, copy.target.size - offset)});
+    if (offset >= copy.target.handle.size) break;
+    ranges.push_back({offset, std::min<uint64_t>(kExtentSize, copy.target.handle.size - offset)});
   }
   return ranges;
 }
@@ -99,16 +99,17 @@ bool ReplicaCopier::add_job(const ReplicaCopy& copy, RangeScan& source_scan,
       std::min(source_scan.get_scanned_bytes(), target_scan.get_scanned_bytes());
   const std::vector<ByteRange> target_ranges = target_scan.take_ranges(end_offset);
   has_target_changes_ |= !target_ranges.empty();
-  CopyJob job{copy.source, copy.target,
-              unite_ranges(source_scan.take_ranges(end_offset), target_ranges)};
-  if (end_offset >= copy.source.size) {
+  CopyJob job{copy.source.handle, copy.target.handle,
+              unite_ranges(source_scan.take_ranges(end_offset), target_ranges),
+              copy.is_extent_lost};
+  if (end_offset >= copy.source.handle.size) {
     job.ranges = unite_ranges(job.ranges, list_damaged_ranges(copy));
   }
   job.source.base_cut_version = job.target.base_cut_version = job.target.cut_version = 0;
   range_count_ += job.ranges.size();
   for (const ByteRange& range : job.ranges) listed_bytes_ += range.length;
   if (!job.ranges.empty()) jobs_.push_back(std::move(job));
-  return end_offset >= copy.source.size;
+  return end_offset >= copy.source.handle.size;
 }
 
 void ReplicaCopier::run_jobs() {

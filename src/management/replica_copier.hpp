@@ -14,10 +14,11 @@ namespace symblock {
 // Both handles are of snapshots with one size, and their bases are equal or absent.
 struct ReplicaCopy {
   std::string volume_name;
-  VolumeHandle source;  // The data that the replica is to have.
-  VolumeHandle target;  // The data that it has.
-  // Of the target's extents that have an unrepairable block. They are copied even if unchanged.
+  RangeQuery source;  // The data that the replica is to have.
+  RangeQuery target;  // The data that it has.
+  // Of the target's extents that have an unreadable block. They are copied even if unchanged.
   std::set<uint64_t> damaged_offsets;
+  std::function<bool(uint64_t)> is_extent_lost{};  // As in CopyJob.
 };
 
 class ReplicaCopier {

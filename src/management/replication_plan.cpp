@@ -5,6 +5,7 @@
 #include <map>
 
 #include "management/command_error.hpp"
+#include "management/description.hpp"
 #include "map/schedule_transitions.hpp"
 #include "map/snapshot_table.hpp"
 #include "map/volume_replication.hpp"
@@ -33,6 +34,14 @@ bool are_copies(const Snapshot& first, const Snapshot& second) {
          first.creation_time == second.creation_time && first.name == second.name;
 }
 
+// A target volume that may have data which its source lacks.
+struct Divergence {
+  const VolumePair* pair = nullptr;
+  std::string conflict;  // Why it may have other writes, or empty.
+  bool has_source_loss = false;
+  const Snapshot* common_snapshot = nullptr;  // The source's newest that both have, or null.
+};
+
 class ReplicationPlanner {
  public:
   ReplicationPlanner(ReplicationPlan& plan, const ReplicationOptions& replication)
@@ -50,6 +59,7 @@ class ReplicationPlanner {
     for (VolumePair& pair : plan_.pairs) {
       if (pair.target != nullptr) choose_base(pair);
     }
+    for (const Divergence& divergence : divergences_) enforce_guards(divergence);
     choose_snapshot();
     for (const VolumePair& pair : plan_.pairs) {
       if (plan_.needs_copy(pair)) {
@@ -94,6 +104,11 @@ class ReplicationPlanner {
     if (plan_.pairs.empty()) {
       throw CommandError(EAGAIN, "schedule '{}' has no volume", plan_.schedule->name);
     }
+    for (const std::string& name : replication_.volume_names) {
+      const auto get_name = [](const VolumePair& pair) { return pair.source->name; };
+      if (std::ranges::count(plan_.pairs, name, get_name) != 0) continue;
+      throw CommandError(ENOENT, "schedule '{}' has no volume {:?}", plan_.schedule->name, name);
+    }
     for (const VolumePair& pair : plan_.pairs) {
       const Volume* owner = target_map_.find_volume(pair.source->name);
       if (owner == nullptr || sources.contains(get_volume_origin(target_map_, *owner))) continue;
@@ -120,25 +135,65 @@ class ReplicationPlanner {
     }
   }
 
-  // `conflict` tells why the target may have writes that the source lacks, or is empty. Each guard
-  // needs its own option, and one refusal names all that are missing.
-  void enforce_guards(const VolumePair& pair, const std::string& conflict,
-                      bool has_source_loss) const {
+  // Volumes that share their last common snapshot have diverged in one event, such as a failover.
+  // An option without names confirms only one event.
+  [[nodiscard]] bool is_selected(const Divergence& divergence) const {
+    if (!replication_.volume_names.empty())
+      return replication_.applies_to(*divergence.pair->source);
+    return std::ranges::all_of(divergences_, [&](const Divergence& other) {
+      return other.common_snapshot == divergence.common_snapshot;
+    });
+  }
+
+  [[nodiscard]] std::string describe_divergences() const {
+    std::map<std::string, std::vector<std::string>> names_by_snapshot;
+    for (const Divergence& divergence : divergences_) {
+      const Snapshot* snapshot = divergence.common_snapshot;
+      names_by_snapshot[snapshot != nullptr ? fmt::format("since '{}'", snapshot->name)
+                                            : "without a common snapshot"]
+          .push_back(divergence.pair->source->name);
+    }
+    std::vector<std::string> groups;
+    groups.reserve(names_by_snapshot.size());
+    for (const auto& [text, names] : names_by_snapshot) {
+      groups.push_back(fmt::format("{} {}", format_name_list(names), text));
+    }
+    return fmt::to_string(fmt::join(groups, "; "));
+  }
+
+  // Each guard needs its own option, and one refusal names all that are missing.
+  void enforce_guards(const Divergence& divergence) const {
+    const VolumePair& pair = *divergence.pair;
+    const std::string& conflict = divergence.conflict;
     std::vector<std::string> causes;
     std::vector<std::string> options;
-    if (!conflict.empty() && !replication_.accept_data_loss) {
+    // The round checks that such a volume is unchanged.
+    const bool is_switched =
+        replication_.switches && !pair.target->is_replica && pair.target_base != nullptr;
+    if (!conflict.empty()) {
       causes.push_back(conflict);
-      options.emplace_back("--accept-data-loss");
+      if (!replication_.accept_data_loss && !is_switched)
+        options.emplace_back("--accept-data-loss");
     }
-    const bool refuses_loss = has_source_loss && !replication_.zeroes_lost_data;
-    if (refuses_loss) {
+    if (divergence.has_source_loss) {
       causes.emplace_back("may have data that the source's pool has lost");
-      options.emplace_back("--zero-lost-data");
+      if (!replication_.zeroes_lost_data) options.emplace_back("--zero-lost-data");
     }
+    const bool needs_name = !is_selected(divergence);
+    if (needs_name) options.emplace_back("--volume");
     if (!options.empty()) {
-      throw GuardError(options, "target volume '{}' {}; {}to overwrite it anyway, add --once {}",
-                       pair.target->name, fmt::join(causes, ", and "),
-                       refuses_loss ? "fail over to it or, " : "", fmt::join(options, " "));
+      const std::string subject =
+          divergences_.size() == 1
+              ? ""
+              : fmt::format(
+                    "these target volumes may differ from their sources: {}. Remove those "
+                    "that must stay as they are from the schedule: ",
+                    describe_divergences());
+      throw GuardError(options,
+                       "{}target volume '{}' {}; {}to overwrite it anyway, add --once {}{}",
+                       subject, pair.target->name, fmt::join(causes, ", and "),
+                       divergence.has_source_loss ? "fail over to it or, " : "",
+                       fmt::join(options, " "), needs_name ? " " + pair.source->name : "");
     }
     // The option applies to the names that the operator knows from the schedule. A source that was
     // restored from an older copy reuses volume IDs, so the two volumes may be unrelated.
@@ -173,7 +228,9 @@ class ReplicationPlanner {
         (source_base != nullptr || !conflict.empty()) &&
         has_pool_loss_since(source_map_, *pair.source,
                             source_base != nullptr ? source_base->cut_version : 1);
-    enforce_guards(pair, conflict, has_source_loss);
+    if (!conflict.empty() || has_source_loss) {
+      divergences_.push_back({&pair, conflict, has_source_loss, source_base});
+    }
     // A diff does not list the blocks that a pool has lost.
     if (source_base != nullptr && !has_source_loss &&
         !has_pool_loss_since(target_map_, target, target_base->cut_version)) {
@@ -189,6 +246,20 @@ class ReplicationPlanner {
     return nullptr;
   }
 
+  // A former source has such snapshots if both clusters have run a schedule of one name.
+  [[nodiscard]] const Volume* find_name_collision(const Snapshot& snapshot) {
+    const auto is_colliding = [&](const Snapshot* other) {
+      return !other->is_replicated && other->name == snapshot.name && !are_copies(*other, snapshot);
+    };
+    for (const VolumePair& pair : plan_.pairs) {
+      if (pair.target != nullptr &&
+          std::ranges::any_of(target_snapshots_[pair.target->id], is_colliding)) {
+        return pair.target;
+      }
+    }
+    return nullptr;
+  }
+
   // Takes the newest group with all volumes, but none that is older than the target's.
   void choose_snapshot() {
     const std::string& name = replication_.snapshot_name;
@@ -200,14 +271,20 @@ class ReplicationPlanner {
       }
     }
     for (const Snapshot* snapshot : source_snapshots_[plan_.pairs.front().source->id]) {
+      if (newest_base != nullptr && snapshot->cut_version < newest_base->cut_version) break;
       const bool is_candidate =
           name.empty() ? snapshot->schedule_id == plan_.schedule->id || snapshot == newest_base
                        : snapshot->name == name;
-      if (is_candidate && find_missing_volume(*snapshot) == nullptr) {
+      if (!is_candidate || find_missing_volume(*snapshot) != nullptr) continue;
+      const Volume* owner = name.empty() ? find_name_collision(*snapshot) : nullptr;
+      if (owner == nullptr) {
         plan_.snapshot = snapshot;
         break;
       }
-      if (snapshot == newest_base) break;
+      if (!plan_.warning.empty()) continue;
+      plan_.warning = fmt::format(
+          "target volume '{}' has another snapshot named '{}', so that one is not replicated",
+          owner->name, snapshot->name);
     }
     if (!name.empty()) {
       if (plan_.snapshot != nullptr) return;
@@ -265,6 +342,7 @@ class ReplicationPlanner {
   const ClusterMap& target_map_;
   SnapshotLists source_snapshots_;
   SnapshotLists target_snapshots_;
+  std::vector<Divergence> divergences_;
 };
 
 }  // namespace

@@ -1,6 +1,7 @@
 // Decides from the maps of both clusters what a round of replication does, or that it must not run.
 #pragma once
 
+#include <algorithm>
 #include <string>
 #include <vector>
 
@@ -12,8 +13,14 @@ struct ReplicationOptions {
   std::string schedule_name;
   std::string snapshot_name;      // If not empty, it is sent instead of the schedule's newest.
   bool accept_data_loss = false;  // Overwrites targets that may have data that the source lacks.
+  bool switches = false;          // Converts open targets that have no write since their base.
   bool detaches = false;          // Even if they are attached.
   bool zeroes_lost_data = false;  // Also sends the zeros that replace a loss in the source's pool.
+  std::vector<std::string> volume_names;  // If not empty, the options apply only to these sources.
+
+  [[nodiscard]] bool applies_to(const Volume& source) const {
+    return volume_names.empty() || std::ranges::count(volume_names, source.name) != 0;
+  }
 };
 
 struct VolumePair {

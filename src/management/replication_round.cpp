@@ -1,13 +1,17 @@
 #include "management/replication_round.hpp"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "admin/open_volume_query.hpp"
 #include "admin/snapshot_client.hpp"
 #include "base/wall_clock.hpp"
 #include "management/cluster_status.hpp"
+#include "management/description.hpp"
 #include "management/detachment_check.hpp"
 #include "management/replica_copier.hpp"
 #include "management/volume_allocation.hpp"
 #include "management/volume_operations.hpp"
+#include "map/affected_ranges.hpp"
 #include "map/snapshot_table.hpp"
 
 namespace symblock {
@@ -15,9 +19,25 @@ namespace {
 
 constexpr Duration kCutRequestTimeout = kSnapshotCreationTimeout + kAdminTimeout;
 
+SnapshotClient create_snapshot_client(ClusterConnection& connection) {
+  return {connection.get_request_sender(), connection.get_store(), ""};
+}
+
 void make_durable(ClusterConnection& connection, std::span<const VolumeSnapshot> snapshots) {
-  require_success(SnapshotClient(connection.get_request_sender(), connection.get_store(), "")
-                      .make_durable(snapshots));
+  require_success(create_snapshot_client(connection).make_durable(snapshots));
+}
+
+// Marks the blocks that have changed since `base` or, if that is null, those that are allocated.
+RangeQuery make_query(const VolumeSnapshot& entry, const Snapshot* base, MapVersion open_version) {
+  RangeQuery query{{.id = entry.volume->id,
+                    .size = entry.get_size(),
+                    .open_version = open_version,
+                    .cut_version = entry.get_cut_version()}};
+  if (base != nullptr) {
+    query.handle.base_cut_version = base->cut_version;
+    query.base_size = VolumeSnapshot{entry.volume, base}.get_size();
+  }
+  return query;
 }
 
 class ReplicationRound {
@@ -36,11 +56,13 @@ class ReplicationRound {
       update_plan();
       hold_snapshots();
     }
+    require_unchanged_targets();
     copy_write_through_policies();
     try {
       write_replicas();
-    } catch (const CommandError&) {
+    } catch (const CommandError& error) {
       check_round_current();
+      if (error.get_error_number() == EIO) check_inherited_losses(error);
       throw;
     }
     commit_snapshot();
@@ -73,6 +95,45 @@ class ReplicationRound {
       throw GuardError({"--detach"}, "in the target, {}; to overwrite it anyway, add --detach",
                        result.error().message);
     }
+  }
+
+  // A temporary snapshot shows the changes without failing the handles of the volumes' hosts.
+  void require_unchanged_targets() {
+    if (replication_.accept_data_loss) return;
+    std::vector<const VolumePair*> pairs;
+    std::vector<std::string> names;
+    for (const VolumePair& pair : plan_.pairs) {
+      if (pair.target == nullptr || pair.target->is_replica) continue;
+      pairs.push_back(&pair);
+      names.push_back(
+          fmt::format("{}@switch-check-{}", pair.target->name, plan_.target_map->version));
+    }
+    if (pairs.empty()) return;
+    SnapshotClient client = create_snapshot_client(target_);
+    const absl::Cleanup delete_snapshots = [&] {
+      std::ignore = client.delete_snapshots(names, /*allows_attached=*/true);
+    };
+    require_success(client.create_snapshots(names, /*awaits_durability=*/true));
+    const MapPointer map = target_.get_map();
+    const auto snapshots = require_success(get_named_snapshots(VolumeView(*map, ""), names));
+    std::vector<RangeQuery> queries;
+    for (size_t index = 0; index < pairs.size(); ++index) {
+      if (snapshots[index].volume->id != pairs[index]->target->id) {
+        throw CommandError(ECANCELED, "target volume '{}' was replaced meanwhile",
+                           pairs[index]->target->name);
+      }
+      queries.push_back(make_query(snapshots[index], pairs[index]->target_base, map->version));
+    }
+    const auto changes = require_success(list_marked_ranges(target_, queries, 1));
+    std::vector<std::string> changed_names;
+    for (size_t index = 0; index < pairs.size(); ++index) {
+      if (!changes[index].empty()) changed_names.push_back(pairs[index]->target->name);
+    }
+    if (changed_names.empty()) return;
+    throw GuardError({"--accept-data-loss"},
+                     "these target volumes have writes that their sources lack: {}; remove them "
+                     "from the schedule or, to overwrite them anyway, add --accept-data-loss",
+                     format_name_list(changed_names));
   }
 
   void send_hold(const std::set<SnapshotId>& ids, uint64_t replicated_time) {
@@ -170,6 +231,7 @@ class ReplicationRound {
       return run_in_session(target_, "replicate", [&](SessionId target_session_id) {
         ReplicaCopier copier(source_, source_session_id, target_, target_session_id);
         begin_round();
+        keep_overwritten_data();
         copied_bytes_ = copier.copy_changes(list_copies(), [this] { delete_present_snapshots(); });
         if (sources.size() != written_pairs_.size()) delete_present_snapshots();
         if (!sources.empty()) snapshot_replicas();
@@ -180,7 +242,7 @@ class ReplicationRound {
 
   void begin_round() {
     AdminRequest request{.operation = AdminOperation::kBeginReplication,
-                         .accept_data_loss = replication_.accept_data_loss,
+                         .accept_data_loss = replication_.accept_data_loss || replication_.switches,
                          .detaches_clients = replication_.detaches,
                          .creation_time = read_wall_clock(),
                          .replication = {.version = plan_.target_map->version}};
@@ -214,6 +276,36 @@ class ReplicationRound {
     make_durable(target_, present_snapshots_);
   }
 
+  // The snapshot of a volume that has just become a replica stays held, unless it equals the base.
+  void keep_overwritten_data() {
+    std::vector<VolumeSnapshot> snapshots;
+    std::vector<RangeQuery> queries;
+    for (size_t index = 0; index < written_pairs_.size(); ++index) {
+      const VolumePair& pair = written_pairs_[index];
+      if (pair.target->is_replica) continue;
+      snapshots.push_back(present_snapshots_[index]);
+      queries.push_back(make_query(snapshots.back(), pair.target_base, round_version_));
+    }
+    if (snapshots.empty()) return;
+    const auto changes = list_marked_ranges(target_, queries, 1);
+    std::vector<std::string> kept_names;
+    std::vector<std::string> released_names;
+    for (size_t index = 0; index < snapshots.size(); ++index) {
+      const bool is_kept = !changes || !(*changes)[index].empty();
+      (is_kept ? kept_names : released_names).push_back(snapshots[index].get_name());
+      if (is_kept) kept_ids_.insert(snapshots[index].volume->id);
+    }
+    SnapshotClient client = create_snapshot_client(target_);
+    if (!released_names.empty()) require_success(client.set_snapshots_held(released_names, false));
+    if (kept_names.empty()) return;
+    // Controllers of release 0.4.0 have not held them.
+    require_success(client.set_snapshots_held(kept_names, true));
+    target_.report_warning(fmt::format(
+        "the target keeps the overwritten data in {}; to free its space, run 'symblock snapshot "
+        "release' and 'symblock snapshot delete' there",
+        format_name_list(kept_names)));
+  }
+
   [[nodiscard]] std::vector<ReplicaCopy> list_copies() const {
     std::map<VolumeId, std::set<uint64_t>> damaged_offsets;
     for (const NodeMetrics& node : require_success(fetch_status(target_)).metrics) {
@@ -225,25 +317,49 @@ class ReplicationRound {
     for (size_t index = 0; index < written_pairs_.size(); ++index) {
       const VolumePair& pair = written_pairs_[index];
       if (!plan_.needs_copy(pair)) continue;
-      const auto make_handle = [](const VolumeSnapshot& entry, const Snapshot* base,
-                                  MapVersion open_version) {
-        return VolumeHandle{.id = entry.volume->id,
-                            .size = entry.get_size(),
-                            .open_version = open_version,
-                            .cut_version = entry.get_cut_version(),
-                            .base_cut_version = base != nullptr ? base->cut_version : 0};
-      };
-      copies.push_back(
-          {pair.source->name,
-           make_handle({pair.source, plan_.snapshot}, pair.source_base, plan_.source_map->version),
-           make_handle(present_snapshots_[index], pair.target_base, round_version_),
-           damaged_offsets[pair.target->id]});
+      ReplicaCopy copy{
+          pair.source->name,
+          make_query({pair.source, plan_.snapshot}, pair.source_base, plan_.source_map->version),
+          make_query(present_snapshots_[index], pair.target_base, round_version_),
+          damaged_offsets[pair.target->id]};
+      // A former source's own snapshot may still inherit blocks that it has sent as zeros.
+      if (pair.target_base != nullptr && !pair.target_base->is_replicated &&
+          has_inherited_loss(*round_map_, *pair.target)) {
+        for (uint64_t offset = 0; offset < pair.target->size; offset += kExtentSize) {
+          if (is_inherited_extent_lost(*round_map_, *pair.target, offset))
+            copy.damaged_offsets.insert(offset);
+        }
+      }
+      if (zeroes_lost_data(pair) && has_inherited_loss(*plan_.source_map, *pair.source)) {
+        copy.is_extent_lost = [this, source = pair.source](uint64_t offset) {
+          return is_inherited_extent_lost(*plan_.source_map, *source, offset);
+        };
+      }
+      copies.push_back(std::move(copy));
     }
     return copies;
   }
 
+  [[nodiscard]] bool zeroes_lost_data(const VolumePair& pair) const {
+    return replication_.zeroes_lost_data && replication_.applies_to(*pair.source);
+  }
+
+  // Adds the remedy to `error` if a clone's lost parent may have caused it.
+  void check_inherited_losses(const CommandError& error) const {
+    for (const VolumePair& pair : written_pairs_) {
+      if (zeroes_lost_data(pair) || !has_inherited_loss(*plan_.source_map, *pair.source)) continue;
+      throw CommandError(EIO,
+                         "{}; source volume '{}' (ID {}) may inherit blocks that the pool has "
+                         "lost, which --once --zero-lost-data sends as zeros",
+                         error.what(), pair.source->name, pair.source->id);
+    }
+  }
+
   // The copy can then reuse the space of an interrupted round. Later rounds also delete them.
   void delete_present_snapshots() {
+    std::erase_if(present_snapshots_, [this](const VolumeSnapshot& entry) {
+      return kept_ids_.contains(entry.volume->id);
+    });
     if (present_snapshots_.empty()) return;
     const auto reply = target_.send_request(make_snapshot_request(
         AdminOperation::kDeleteSnapshots, std::exchange(present_snapshots_, {})));
@@ -323,7 +439,8 @@ class ReplicationRound {
   MapPointer round_map_;
   MapVersion round_version_ = 0;
   std::vector<VolumeSnapshot> present_snapshots_;  // In round_map_, for each of written_pairs_.
-  SnapshotId snapshot_id_ = 0;                     // In the target.
+  std::set<VolumeId> kept_ids_;  // The volumes whose member of present_snapshots_ stays.
+  SnapshotId snapshot_id_ = 0;   // In the target.
   uint64_t copied_bytes_ = 0;
 };
 

@@ -10,6 +10,7 @@
 #include "management/detachment_check.hpp"
 #include "management/interruption_marks.hpp"
 #include "management/volume_allocation.hpp"
+#include "map/data_loss.hpp"
 #include "map/snapshot_table.hpp"
 #include "map/volume_rollback.hpp"
 
@@ -58,26 +59,36 @@ Result<SnapshotId> request_closing(ClusterConnection& connection,
       .map([](const AdminReply& reply) { return reply.first_id; });
 }
 
-// Deletes the snapshot of the discarded contents, so that the copy can reuse their space.
-std::vector<CopyJob> plan_copies(ClusterConnection& connection,
-                                 std::span<const VolumeSnapshot> targets, SnapshotId discarded_id) {
-  const MapPointer map = connection.get_map();
-  const Snapshot* snapshot = map->find_snapshot(discarded_id);
+// Returns the members of the snapshot of the discarded contents.
+std::vector<VolumeSnapshot> require_discarded_snapshots(const ClusterMap& map,
+                                                        std::span<const VolumeSnapshot> targets,
+                                                        SnapshotId discarded_id) {
+  const Snapshot* snapshot = map.find_snapshot(discarded_id);
   std::vector<VolumeSnapshot> discarded;
-  std::vector<VolumeHandle> queries;
-  std::vector<CopyJob> jobs;
   for (const VolumeSnapshot& target : targets) {
-    const Volume* volume = map->find_volume(target.volume->id);
+    const Volume* volume = map.find_volume(target.volume->id);
     if (snapshot == nullptr || volume == nullptr ||
         snapshot->name != format_discarded_snapshot_name(volume->rollback_version)) {
       throw CommandError(ECANCELED, "another command has changed volume '{}' meanwhile",
                          target.volume->name);
     }
     discarded.push_back({volume, snapshot});
-    const VolumeHandle handle{volume->id, discarded.back().get_size(), volume->rollback_version};
-    queries.push_back(handle);
-    queries.back().cut_version = snapshot->cut_version;
-    queries.back().base_cut_version = target.get_cut_version();
+  }
+  return discarded;
+}
+
+std::vector<CopyJob> plan_copies(ClusterConnection& connection,
+                                 std::span<const VolumeSnapshot> targets,
+                                 std::span<const VolumeSnapshot> discarded) {
+  std::vector<RangeQuery> queries;
+  std::vector<CopyJob> jobs;
+  for (size_t index = 0; index < targets.size(); ++index) {
+    const VolumeSnapshot& target = targets[index];
+    const Volume& volume = *discarded[index].volume;
+    const VolumeHandle handle{volume.id, discarded[index].get_size(), volume.rollback_version};
+    queries.push_back({handle, target.get_size()});
+    queries.back().handle.cut_version = discarded[index].get_cut_version();
+    queries.back().handle.base_cut_version = target.get_cut_version();
     jobs.push_back({.source = handle, .target = handle});
     jobs.back().source.size = target.get_size();
     jobs.back().source.cut_version = target.get_cut_version();
@@ -87,17 +98,22 @@ std::vector<CopyJob> plan_copies(ClusterConnection& connection,
   auto ranges = require_success(list_marked_ranges(connection, queries));
   for (size_t index = 0; index < jobs.size(); ++index)
     jobs[index].ranges = std::move(ranges[index]);
-  AdminRequest deletion = make_snapshot_request(AdminOperation::kDeleteSnapshots, discarded);
-  if (const auto reply = connection.send_request(deletion); !reply) {
-    connection.report_warning(fmt::format("the snapshots '{}' of the discarded data remain: {}",
-                                          snapshot->name, reply.error().message));
-  }
   return jobs;
 }
 
-// Like any I/O, it waits for as long as a slice is offline.
+void delete_discarded_snapshots(ClusterConnection& connection,
+                                std::span<const VolumeSnapshot> discarded) {
+  AdminRequest deletion = make_snapshot_request(AdminOperation::kDeleteSnapshots, discarded);
+  if (const auto reply = connection.send_request(deletion); !reply) {
+    connection.report_warning(fmt::format("the snapshots '{}' of the discarded data remain: {}",
+                                          discarded.front().snapshot->name, reply.error().message));
+  }
+}
+
+// Like any I/O, it waits for as long as a slice is offline. With `handle_range` it is a dry run.
 Result<void> copy_ranges(ClusterConnection& connection, SessionId session_id,
-                         std::vector<CopyJob> jobs) {
+                         std::vector<CopyJob> jobs,
+                         const RangeCopier::RangeHandler& handle_range = {}) {
   uint64_t total_bytes = 0;
   for (const CopyJob& job : jobs) {
     for (const ByteRange& range : job.ranges) total_bytes += range.length;
@@ -108,28 +124,67 @@ Result<void> copy_ranges(ClusterConnection& connection, SessionId session_id,
   std::optional<Result<void>> outcome;
   RangeCopier copier(client, client, std::move(jobs),
                      [&](const Result<void>& result) { outcome = result; });
+  copier.set_dry_run(handle_range);
   if (auto result = copier.start(); !result) return result;
   const auto timer = reactor.add_timer(kCopyProgressInterval, [&] {
-    connection.report_progress(fmt::format(
-        "restored {} of {}", format_size(copier.get_copied_bytes()), format_size(total_bytes)));
+    connection.report_progress(fmt::format("{} {} of {}", handle_range ? "checked" : "restored",
+                                           format_size(copier.get_copied_bytes()),
+                                           format_size(total_bytes)));
   });
   while (!outcome) reactor.run_once(kCopyProgressInterval);
   return *outcome;
 }
 
-void restore_volumes(ClusterConnection& connection, std::span<const VolumeSnapshot> targets,
-                     SnapshotId discarded_id) {
-  std::vector<CopyJob> jobs = plan_copies(connection, targets, discarded_id);
-  AdminRequest request{.operation = AdminOperation::kFinishRollback,
-                       .rollback_version = jobs.front().target.open_version};
-  require_success(run_in_session(connection, "volume-rollback", [&](SessionId session_id) {
-    return copy_ranges(connection, session_id, std::move(jobs));
-  }));
-  for (const VolumeSnapshot& target : targets) {
-    request.names.push_back(target.volume->name);
-    request.ids.push_back(target.volume->id);
+// Reads all that `jobs` copy. Returns equivalent jobs whose trims come first, because they free the
+// space for the writes.
+Result<std::vector<CopyJob>> verify_copies(ClusterConnection& connection,
+                                           std::vector<CopyJob> jobs) {
+  const size_t count = jobs.size();
+  std::vector<CopyJob> ordered_jobs(2 * count);
+  for (size_t index = 0; index < count; ++index) {
+    ordered_jobs[index].target = ordered_jobs[count + index].target = jobs[index].target;
+    ordered_jobs[count + index].source = jobs[index].source;
   }
-  connection.apply_change(request);
+  const auto add_range = [&](size_t index, ByteRange range, bool is_hole) {
+    ordered_jobs[is_hole ? index : count + index].ranges.push_back(range);
+  };
+  return run_in_session(connection, "volume-rollback",
+                        [&](SessionId session_id) {
+                          return copy_ranges(connection, session_id, std::move(jobs), add_range);
+                        })
+      .map([&] { return std::move(ordered_jobs); });
+}
+
+// `targets` belong to `previous_map`, which precedes the closing.
+void restore_volumes(ClusterConnection& connection, const ClusterMap& previous_map,
+                     std::span<const VolumeSnapshot> targets, SnapshotId discarded_id) {
+  const MapPointer map = connection.get_map();
+  const auto discarded = require_discarded_snapshots(*map, targets, discarded_id);
+  AdminRequest reopening{.operation = AdminOperation::kFinishRollback,
+                         .rollback_version = discarded.front().volume->rollback_version};
+  bool were_servable = true;
+  for (const VolumeSnapshot& target : targets) {
+    reopening.names.push_back(target.volume->name);
+    reopening.ids.push_back(target.volume->id);
+    were_servable &=
+        target.volume->rollback_version == 0 && !has_unaccepted_loss(previous_map, *target.volume);
+  }
+  auto jobs = verify_copies(connection, plan_copies(connection, targets, discarded));
+  if (!jobs) {
+    // Hosts must not get contents that are half written, or whose loss only the closing accepted.
+    if (were_servable && connection.get_map()->newest_losses == previous_map.newest_losses) {
+      connection.apply_change(reopening);
+      delete_discarded_snapshots(connection, discarded);
+    }
+    throw CommandError(jobs.error().code, "{}; the rollback has changed no block",
+                       jobs.error().message);
+  }
+  // The copy can then reuse their space.
+  delete_discarded_snapshots(connection, discarded);
+  require_success(run_in_session(connection, "volume-rollback", [&](SessionId session_id) {
+    return copy_ranges(connection, session_id, *std::move(jobs));
+  }));
+  connection.apply_change(reopening);
 }
 
 // `map` precedes the rollback, so a client that it has cut off keeps its mark.
@@ -172,7 +227,7 @@ void roll_back_volumes(ClusterConnection& connection, const VolumeRollback& roll
   ids.reserve(targets.size());
   for (const VolumeSnapshot& target : targets) ids.push_back(target.volume->id);
   try {
-    restore_volumes(connection, targets,
+    restore_volumes(connection, *map, targets,
                     require_success(request_closing(connection, targets, rollback.detaches)));
   } catch (const CommandError& error) {
     const bool is_closed = std::ranges::any_of(ids, [map = connection.get_map()](VolumeId id) {

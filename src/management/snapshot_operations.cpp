@@ -121,11 +121,11 @@ Json describe_snapshot_changes(ClusterConnection& connection, const std::string&
   require_success(make_snapshot_client(connection).make_durable({&target, 1}));
   Json rows = Json::array();
   const auto lists = require_success(
-      list_marked_ranges(connection, {{.id = target.volume->id,
-                                       .size = target.get_size(),
-                                       .open_version = map->version,
-                                       .cut_version = target.get_cut_version(),
-                                       .base_cut_version = base.get_cut_version()}}));
+      list_marked_ranges(connection, {{{.id = target.volume->id,
+                                        .size = target.get_size(),
+                                        .open_version = map->version,
+                                        .cut_version = target.get_cut_version(),
+                                        .base_cut_version = base.get_cut_version()}}}));
   for (const auto [offset, length] : lists.front()) {
     rows.push_back({{"offset", offset}, {"length", length}});
   }

@@ -21,7 +21,7 @@ class AllocationScanner {
 
   // After an error the scanner must not be used again.
   Result<void> check_empty(const Volume& volume) {
-    const auto ranges = scan_volume({volume.id, volume.size, volume.recovery_version}, 1,
+    const auto ranges = scan_volume({{volume.id, volume.size, volume.recovery_version}}, 1,
                                     /*has_timeout_per_query=*/false);
     if (!ranges) {
       return make_error(ranges.error().code, "volume '{}' may hold data ({})", volume.name,
@@ -31,14 +31,14 @@ class AllocationScanner {
     return make_error(ENOTEMPTY, "volume '{}' holds data", volume.name);
   }
 
-  Result<std::vector<ByteRange>> list_ranges(const VolumeHandle& handle) {
-    return scan_volume(handle, SIZE_MAX, /*has_timeout_per_query=*/true);
+  Result<std::vector<ByteRange>> list_ranges(const RangeQuery& query, size_t range_count) {
+    return scan_volume(query, range_count, /*has_timeout_per_query=*/true);
   }
 
  private:
-  Result<std::vector<ByteRange>> scan_volume(const VolumeHandle& handle, size_t range_count,
+  Result<std::vector<ByteRange>> scan_volume(const RangeQuery& query, size_t range_count,
                                              bool has_timeout_per_query) {
-    RangeScan& scan = scan_.emplace(client_, handle);
+    RangeScan& scan = scan_.emplace(client_, query);
     scan.resume(range_count);
     while (scan.is_running()) {
       if (has_timeout_per_query) deadline_ = reactor_.get_time() + kAdminTimeout;
@@ -52,7 +52,7 @@ class AllocationScanner {
         reactor_.run_once(timeout);
       }
     }
-    return scan.get_result().map([&] { return scan.take_ranges(handle.size); });
+    return scan.get_result().map([&] { return scan.take_ranges(query.handle.size); });
   }
 
   UringReactor& reactor_;
@@ -91,12 +91,12 @@ Result<void> check_volumes_empty(ClusterConnection& connection,
 }
 
 Result<std::vector<std::vector<ByteRange>>> list_marked_ranges(
-    ClusterConnection& connection, const std::vector<VolumeHandle>& handles) {
+    ClusterConnection& connection, const std::vector<RangeQuery>& queries, size_t range_count) {
   std::vector<std::vector<ByteRange>> lists;
   const auto list_ranges = [&](SessionId session_id) -> Result<void> {
     AllocationScanner scanner(connection, session_id);
-    for (const VolumeHandle& handle : handles) {
-      auto ranges = scanner.list_ranges(handle);
+    for (const RangeQuery& query : queries) {
+      auto ranges = scanner.list_ranges(query, range_count);
       if (!ranges) return tl::unexpected(ranges.error());
       lists.push_back(*std::move(ranges));
     }

@@ -11,10 +11,11 @@ namespace symblock {
 Result<void> check_volumes_empty(ClusterConnection& connection,
                                  const std::vector<const Volume*>& volumes);
 
-// Returns, for each of `handles`, the ranges of the blocks that its query marks, ascending and not
-// adjacent. Each query has kAdminTimeout.
+// Returns, for each of `queries`, the ranges of the blocks that it marks, ascending and not
+// adjacent. A scan may end once it has `range_count` ranges. Each request has kAdminTimeout.
 Result<std::vector<std::vector<ByteRange>>> list_marked_ranges(
-    ClusterConnection& connection, const std::vector<VolumeHandle>& handles);
+    ClusterConnection& connection, const std::vector<RangeQuery>& queries,
+    size_t range_count = SIZE_MAX);
 
 // Calls `task` with a new session, and closes that, also after an exception. If the close fails,
 // the session expires.

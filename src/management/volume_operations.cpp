@@ -39,9 +39,7 @@ Json describe_failover_snapshot(const ClusterMap& map, const Volume& volume) {
   if (volume.rollback_version == 0) return {};
   const VolumeSnapshot entry = find_snapshot(map, volume.id, volume.rollback_cut_version);
   // An interrupted failover has already cleared is_replica, and must be repeated.
-  const bool is_shown =
-      entry.snapshot != nullptr && (volume.is_replica || entry.snapshot->is_replicated);
-  return is_shown ? Json(entry.get_name()) : Json();
+  return entry.snapshot != nullptr ? Json(entry.get_name()) : Json();
 }
 
 Json describe_volume(const ClusterMap& map, const Volume& volume, const HealthSummary& summary,

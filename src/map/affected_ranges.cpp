@@ -7,6 +7,7 @@
 #include "map/data_loss.hpp"
 #include "map/interim_homes.hpp"
 #include "map/pool_replicas.hpp"
+#include "map/snapshot_table.hpp"
 
 namespace symblock {
 namespace {
@@ -91,6 +92,29 @@ bool has_unaccepted_pool_loss(const ClusterMap& map, const Volume& volume) {
     return is_pool_data_lost(base, volume) ? RangeState::kLostInPool : RangeState::kOnline;
   };
   return !collect_ranges(map, volume.id, volume.size, UINT64_MAX, 1, get_state).empty();
+}
+
+bool is_inherited_extent_lost(const ClusterMap& map, const Volume& volume, uint64_t offset,
+                              MapVersion first_version) {
+  return std::ranges::any_of(volume.ancestors, [&](const Ancestor& ancestor) {
+    return offset / kExtentSize * kExtentSize < ancestor.size &&
+           is_snapshot_range_lost(
+               map.get_base_slice(get_routing_key(ancestor.volume_id, offset / kBlockSize)),
+               std::max(first_version, ancestor.cut.cut_version));
+  });
+}
+
+bool has_inherited_loss(const ClusterMap& map, const Volume& volume, MapVersion first_version) {
+  return std::ranges::any_of(volume.ancestors, [&](const Ancestor& ancestor) {
+    const MapVersion cut_version = std::max(first_version, ancestor.cut.cut_version);
+    const auto get_state = [&](const BaseSlice& base, const Slice& /*slice*/) {
+      return is_snapshot_range_lost(base, cut_version) ? RangeState::kLostInPool
+                                                       : RangeState::kOnline;
+    };
+    return map.newest_losses.pool >= cut_version &&
+           !collect_ranges(map, ancestor.volume_id, ancestor.size, UINT64_MAX, 1, get_state)
+                .empty();
+  });
 }
 
 }  // namespace symblock

@@ -34,4 +34,11 @@ std::vector<AffectedRange> list_accepted_ranges(const ClusterMap& map, const Vol
 // Whether some range of the whole volume has RangeState::kLostInPool.
 bool has_unaccepted_pool_loss(const ClusterMap& map, const Volume& volume);
 
+// Whether the pool has lost, in the map version `first_version` or later, an ancestor's blocks in
+// the extent at `offset`. The clone `volume` may have overwritten them.
+bool is_inherited_extent_lost(const ClusterMap& map, const Volume& volume, uint64_t offset,
+                              MapVersion first_version = 0);
+// The same for any extent.
+bool has_inherited_loss(const ClusterMap& map, const Volume& volume, MapVersion first_version = 0);
+
 }  // namespace symblock

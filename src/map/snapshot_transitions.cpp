@@ -54,14 +54,20 @@ Result<void> check_snapshots_detached(const ClusterMap& map,
 }  // namespace
 
 Result<void> check_new_snapshots(const ClusterMap& map, const RequestedNames& requested_names,
-                                 size_t new_snapshot_count) {
+                                 size_t new_snapshot_count,
+                                 const std::function<bool(const Snapshot&, VolumeId)>& is_removed) {
   size_t member_count = requested_names.size();
+  size_t snapshot_count = new_snapshot_count;
   std::map<VolumeId, size_t> volume_counts;
   for (const auto& [id, snapshot] : *map.snapshots) {
-    member_count += snapshot.volume_ids.size();
+    size_t kept_count = snapshot.volume_ids.size();
     for (const VolumeId volume_id : snapshot.volume_ids) {
       const auto requested = requested_names.find(volume_id);
       if (requested == requested_names.end()) continue;
+      if (is_removed && is_removed(snapshot, volume_id)) {
+        --kept_count;
+        continue;
+      }
       if (requested->second == snapshot.name) {
         return make_error(EEXIST, "snapshot '{}@{}' already exists",
                           map.find_volume(volume_id)->name, snapshot.name);
@@ -71,8 +77,9 @@ Result<void> check_new_snapshots(const ClusterMap& map, const RequestedNames& re
                           map.find_volume(volume_id)->name, kMaxVolumeSnapshotCount);
       }
     }
+    member_count += kept_count;
+    if (kept_count != 0) ++snapshot_count;
   }
-  const size_t snapshot_count = map.snapshots->size() + new_snapshot_count;
   if (snapshot_count <= kMaxSnapshotCount && member_count <= kMaxSnapshotMemberCount) return {};
   return make_error(
       ENOSPC, "the cluster would have {} snapshots in {} groups, and the limits are {} and {}",

@@ -2,6 +2,7 @@
 // are VOLUME@NAME. Element i of `ids`, if it exists, is the ID that snapshot i must still have.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <span>
 #include <string>
@@ -20,9 +21,11 @@ Result<std::vector<VolumeSnapshot>> get_current_snapshots(const VolumeView& view
 
 // The name of each volume's new snapshot.
 using RequestedNames = std::map<VolumeId, std::string_view>;
-// The two steps of create_snapshots that follow the checks of the volumes.
-Result<void> check_new_snapshots(const ClusterMap& map, const RequestedNames& requested_names,
-                                 size_t new_snapshot_count);
+// The two steps of create_snapshots that follow the checks of the volumes. The limits do not count
+// the members for which `is_removed` is true.
+Result<void> check_new_snapshots(
+    const ClusterMap& map, const RequestedNames& requested_names, size_t new_snapshot_count,
+    const std::function<bool(const Snapshot&, VolumeId)>& is_removed = {});
 SnapshotId add_waiting_snapshots(MapEditor& editor, const RequestedNames& requested_names,
                                  uint64_t creation_time);
 

@@ -7,10 +7,14 @@
 #include "map/map_check.hpp"
 #include "map/schedule_runs.hpp"
 #include "map/schedule_transitions.hpp"
+#include "map/snapshot_table.hpp"
 #include "map/snapshot_transitions.hpp"
 
 namespace symblock {
 namespace {
+
+// The next round needs room for the snapshot of the present contents, and for the new one.
+constexpr size_t kMaxCommittedSnapshotCount = kMaxVolumeSnapshotCount - 2;
 
 // Calls `check` for each volume, which exists, and is a replica unless `allows_open_volumes`.
 Result<void> check_replicas(const ClusterMap& map, std::span<const ReplicaChange> replicas,
@@ -55,7 +59,13 @@ void delete_excess_snapshots(MapEditor& editor, std::span<const ReplicaChange> r
       if (is_counted(snapshot, id)) ++excess_counts[id];
     }
   }
-  for (uint32_t& count : std::views::values(excess_counts)) count -= std::min(count, keep_count);
+  for (auto& [id, count] : excess_counts) {
+    // A former source also has snapshots of its own, which do not expire.
+    const size_t other_count =
+        std::min(map.get_cuts(id).size() - count, kMaxCommittedSnapshotCount - 1);
+    count -= std::min(
+        {count, keep_count, static_cast<uint32_t>(kMaxCommittedSnapshotCount - other_count)});
+  }
   const std::set<VolumeId> used_ids = list_snapshots_in_use(map, open_ids);
   std::set<VolumeId> deleted_ids;
   for (const Snapshot& snapshot : std::views::values(*map.snapshots)) {
@@ -72,6 +82,39 @@ void delete_excess_snapshots(MapEditor& editor, std::span<const ReplicaChange> r
     return snapshot.is_replicated &&
            deleted_ids.contains(make_snapshot_volume_id(id, snapshot.cut_version));
   });
+}
+
+// Returns the snapshot of `hold` that the target has as its newest, or null.
+const Snapshot* find_sent_snapshot(const ClusterMap& map, const ReplicationHold& hold) {
+  for (const SnapshotId id : std::views::reverse(hold.snapshot_ids)) {
+    const Snapshot* snapshot = map.find_snapshot(id);
+    if (snapshot != nullptr && snapshot->creation_time == hold.replicated_time) return snapshot;
+  }
+  return nullptr;
+}
+
+// Adds the snapshots of `previous` that must stay held to `ids`, which a round has requested.
+void add_retained_snapshots(const ClusterMap& map, const Schedule& schedule,
+                            const ReplicationHold& previous, bool is_round_complete,
+                            std::set<SnapshotId>& ids) {
+  const SnapshotId newest_id = *ids.rbegin();
+  const Snapshot* sent = find_sent_snapshot(map, previous);
+  // Until a round has begun, the one before it can still commit its snapshot.
+  bool keeps_next = !is_round_complete;
+  for (const SnapshotId id : std::views::reverse(previous.snapshot_ids)) {
+    const Snapshot* snapshot = map.find_snapshot(id);
+    if (snapshot == nullptr || ids.contains(id)) continue;
+    // No round has included such a volume since, so this may be its base.
+    const auto is_omitted = [&](VolumeId volume_id) {
+      return has_snapshot_volume(*snapshot, volume_id) &&
+             !has_snapshot_volume(*map.find_snapshot(newest_id), volume_id);
+    };
+    if (id > newest_id || std::exchange(keeps_next, false) ||
+        (snapshot == sent && !is_round_complete) ||
+        std::ranges::any_of(schedule.volume_ids, is_omitted)) {
+      ids.insert(id);
+    }
+  }
 }
 
 }  // namespace
@@ -107,10 +150,7 @@ Result<void> hold_replicated_snapshots(MapEditor& editor, std::string_view sched
     }
     entry = holds.insert(entry, {hold.target_cluster_id, {}, 0, hold.start_time});
   }
-  const SnapshotId newest_id = *ids.rbegin();
-  for (const SnapshotId id : entry->snapshot_ids) {
-    if (id > newest_id && map.find_snapshot(id) != nullptr) ids.insert(id);
-  }
+  add_retained_snapshots(map, *schedule, *entry, hold.replicated_time != 0, ids);
   entry->snapshot_ids.assign(ids.begin(), ids.end());
   if (hold.replicated_time != 0) entry->replicated_time = hold.replicated_time;
   editor.put_schedule(*schedule);
@@ -121,10 +161,14 @@ std::set<VolumeId> list_snapshots_held_for_replication(const ClusterMap& map) {
   std::set<VolumeId> ids;
   for (const Schedule& schedule : std::views::values(*map.schedules)) {
     for (const ReplicationHold& hold : schedule.replication_holds) {
+      // Between rounds, the older snapshots are held only for the volumes that `sent` lacks.
+      const Snapshot* sent = find_sent_snapshot(map, hold);
+      const bool is_idle = sent != nullptr && sent->id == hold.snapshot_ids.back();
       for (const SnapshotId snapshot_id : hold.snapshot_ids) {
         const Snapshot* snapshot = map.find_snapshot(snapshot_id);
         if (snapshot == nullptr) continue;
         for (const VolumeId id : schedule.volume_ids) {
+          if (is_idle && snapshot != sent && has_snapshot_volume(*sent, id)) continue;
           ids.insert(make_snapshot_volume_id(id, snapshot->cut_version));
         }
       }
@@ -181,10 +225,12 @@ Result<SnapshotId> begin_replication(MapEditor& editor, std::span<const ReplicaC
                                      const ClosingOptions& options, bool converts_volumes) {
   const ClusterMap& map = editor.get_map();
   KeptCuts kept_cuts;
+  std::set<VolumeId> converted_ids;
   const auto check = [&](const Volume& volume, const ReplicaChange& replica) -> Result<void> {
     const MapVersion cut_version =
         volume.is_replica ? volume.rollback_cut_version : replica.cut_version;
     kept_cuts[volume.id] = cut_version;
+    if (!volume.is_replica) converted_ids.insert(volume.id);
     if (replica.size < volume.size) {
       return make_error(EINVAL, "volume {:?} cannot shrink from {} to {} bytes", volume.name,
                         volume.size, replica.size);
@@ -198,6 +244,12 @@ Result<SnapshotId> begin_replication(MapEditor& editor, std::span<const ReplicaC
         return close_volumes(editor, kept_cuts, options);
       });
   if (!snapshot_id) return snapshot_id;
+  // The snapshot may be the only copy of their hosts' writes.
+  if (!converted_ids.empty()) {
+    Snapshot snapshot = *map.find_snapshot(*snapshot_id);
+    snapshot.held_volume_ids.assign(converted_ids.begin(), converted_ids.end());
+    editor.replace_snapshots({snapshot});
+  }
   for (const ReplicaChange& replica : replicas) {
     if (const Volume volume = *map.find_volume(replica.id); volume.size != replica.size) {
       SYMBLOCK_CHECK(resize_volume(editor, volume.name, replica.size).has_value());
@@ -224,13 +276,14 @@ Result<SnapshotId> snapshot_replicas(MapEditor& editor, const ReplicationRequest
     }
     return {};
   };
+  const auto is_removed = [&](const Snapshot& snapshot, VolumeId id) {
+    return names.contains(id) && is_discarded_snapshot(map, snapshot, id);
+  };
   return parse_snapshot_name("volume@" + snapshot_name)
       .and_then([&](const auto&) { return check_replicas(map, request.replicas, false, check); })
-      .and_then([&] { return check_new_snapshots(map, names, 1); })
+      .and_then([&] { return check_new_snapshots(map, names, 1, is_removed); })
       .map([&] {
-        remove_snapshot_volumes(editor, [&](const Snapshot& snapshot, VolumeId id) {
-          return names.contains(id) && is_discarded_snapshot(map, snapshot, id);
-        });
+        remove_snapshot_volumes(editor, is_removed);
         const SnapshotId id = add_waiting_snapshots(editor, names, creation_time);
         Snapshot snapshot = *map.find_snapshot(id);
         snapshot.is_replicated = true;

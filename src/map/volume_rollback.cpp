@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/test_hooks.hpp"
+#include "map/affected_ranges.hpp"
 #include "map/attachments.hpp"
 #include "map/cut_transitions.hpp"
 #include "map/data_loss.hpp"
@@ -43,7 +44,8 @@ Result<void> check_volumes_closable(const ClusterMap& map, const KeptCuts& kept_
 bool has_pool_loss_since(const ClusterMap& map, const Volume& volume, MapVersion cut_version) {
   return map.newest_losses.pool >= cut_version &&
          (map.newest_losses.pool > get_ignored_losses(volume).pool ||
-          volume.accepted_pool_losses.volume_size != 0);
+          volume.accepted_pool_losses.volume_size != 0 ||
+          has_inherited_loss(map, volume, cut_version));
 }
 
 std::string format_discarded_snapshot_name(MapVersion rollback_version) {
@@ -90,19 +92,20 @@ Result<SnapshotId> close_volumes(MapEditor& editor, const KeptCuts& kept_cuts,
     requested_names[id] = discarded_name;
     volume_names.push_back(map.find_volume(id)->name);
   }
-  const Result<void> result =
-      check_volumes_closable(map, kept_cuts, options)
-          .and_then([&] { return check_new_snapshots(map, requested_names, 1); })
-          .and_then([&] { return accept_loss(editor, volume_names, map.version); });
-  if (!result) return tl::unexpected(result.error());
-
   // A snapshot that still waits for its instant must not show a volume that is half restored.
-  remove_snapshot_volumes(editor, [&](const Snapshot& snapshot, VolumeId id) {
+  const auto is_removed = [&](const Snapshot& snapshot, VolumeId id) {
     const auto kept = kept_cuts.find(id);
     return kept != kept_cuts.end() &&
            (!is_closed(snapshot) ||
             (snapshot.cut_version != kept->second && is_discarded_snapshot(map, snapshot, id)));
-  });
+  };
+  const Result<void> result =
+      check_volumes_closable(map, kept_cuts, options)
+          .and_then([&] { return check_new_snapshots(map, requested_names, 1, is_removed); })
+          .and_then([&] { return accept_loss(editor, volume_names, map.version); });
+  if (!result) return tl::unexpected(result.error());
+
+  remove_snapshot_volumes(editor, is_removed);
   for (const auto& [id, cut_version] : kept_cuts) {
     Volume volume = *map.find_volume(id);
     volume.rollback_version = map.version;

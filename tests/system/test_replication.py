@@ -319,8 +319,6 @@ def test_a_source_from_an_older_copy_overwrites_no_unrelated_replica(link, scrat
     assert_contents(target, "kept@second", data)
 
 
-@pytest.mark.xfail(reason="a hold has the same snapshots for all volumes of a schedule",
-                   strict=True, raises=pytest.fail.Exception)
 def test_an_undeleted_volume_keeps_its_base(link):
     source = link.source
     for name in ("data", "log"):
@@ -333,10 +331,7 @@ def test_an_undeleted_volume_keeps_its_base(link):
     source.run_command("volume", "undelete", "log")
     source.run_command("schedule", "set", "hourly", "--every", "1s")
     wait_until(lambda: base_name not in list_snapshot_names(source, "data"), "an expiration")
-    result = source.run_command(*link.arguments, "--once", expected_status=None)
-    if "which the source lacks" in result.stderr:
-        pytest.fail(result.stderr)
-    assert result.returncode == 0, result.stderr
+    link.run_round()
 
 
 def test_an_interrupted_failover_still_names_its_snapshot(link):

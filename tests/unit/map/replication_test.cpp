@@ -140,6 +140,39 @@ TEST_F(ReplicaTest, OlderGroupsRemainUntilADurableOneIsCommitted) {
   EXPECT_EQ(commit_snapshot("2"), ECANCELED);
 }
 
+TEST_F(ReplicaTest, AConversionHoldsTheSnapshotOfThePresentContents) {
+  run_round("first");
+  ASSERT_EQ(reopen_volume(2), 0);
+  ASSERT_EQ(begin_round(UINT32_MAX, /*converts_volumes=*/true), 0);
+  const std::string name = "b@" + format_discarded_snapshot_name(get_round_version());
+  run_cut();
+  run_round("second");
+  EXPECT_THAT(list_snapshot_names(),
+              testing::UnorderedElementsAre("a@first", "a@second", "b@first", name, "b@second"));
+}
+
+TEST_F(ReplicaTest, AFormerSourceAtTheSnapshotLimitIsReplicatedAndFailsOver) {
+  ASSERT_EQ(reopen_volume(1), 0);
+  for (size_t index = 0; index < kMaxVolumeSnapshotCount - 3; ++index) {
+    const NameList names{fmt::format("a@own-{}", index)};
+    ASSERT_EQ(
+        run_transition([&](MapEditor& editor) { return create_snapshots(editor, "", names, 1); }),
+        0);
+    run_cut();
+  }
+  ASSERT_EQ(begin_round(UINT32_MAX, /*converts_volumes=*/true), 0);
+  run_cut();
+  for (const std::string name : {"1", "2", "3"}) ASSERT_NO_FATAL_FAILURE(run_round(name));
+  ASSERT_EQ(begin_round(), 0);
+  run_cut();
+  ASSERT_EQ(get_map().get_cuts(1).size(), kMaxVolumeSnapshotCount);
+  const NameList names{"a@3", "b@3"};
+  EXPECT_EQ(run_transition([&](MapEditor& editor) {
+              return begin_rollback(editor, {.names = names, .known_version = UINT32_MAX});
+            }),
+            0);
+}
+
 TEST_F(ReplicaTest, AHoldKeepsLaterSnapshotsAndEachTargetHasItsOwn) {
   std::vector<SnapshotId> ids;
   for (const std::string name : {"1", "2"}) {
@@ -169,7 +202,10 @@ TEST_F(ReplicaTest, AHoldKeepsLaterSnapshotsAndEachTargetHasItsOwn) {
     ASSERT_EQ(hold(target_id, ids[0], 0), 0);
   }
   EXPECT_EQ(hold(100, ids[0], 0), ENOSPC);
+  // The round that sends the older snapshot may still commit it.
   ASSERT_EQ(hold(1, ids[1], 0), 0);
+  EXPECT_EQ(get_hourly().replication_holds.front().snapshot_ids, ids);
+  ASSERT_EQ(hold(1, ids[1], 20 * kSecond), 0);
   EXPECT_THAT(get_hourly().replication_holds.front().snapshot_ids, ElementsAre(ids[1]));
   EXPECT_EQ(list_snapshots_held_for_replication(get_map()).size(), 2U);
   EXPECT_EQ(get_replication_lag_seconds(get_hourly(), 100 * kSecond), 99U);

@@ -2,6 +2,7 @@
 
 #include <sched.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <filesystem>
@@ -69,6 +70,15 @@ uint64_t get_available_memory() {
     available_size = std::min(available_size, max_size - std::min(max_size, used_size));
   }
   return available_size;
+}
+
+uint64_t get_memory_limit() {
+  uint64_t size = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
+  for (const std::filesystem::path& directory : list_cgroup_directories()) {
+    uint64_t limit = 0;
+    if (std::ifstream(directory / "memory.max") >> limit) size = std::min(size, limit);
+  }
+  return size;
 }
 
 uint64_t raise_open_file_limit() {

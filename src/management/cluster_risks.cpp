@@ -274,12 +274,13 @@ void add_limit_risks(const ClusterStatus& status, RiskList& risks) {
   }
   const uint64_t usable_bytes = estimate_usable_bytes(*status.map);
   const uint64_t used_bytes = status.estimate_used_bytes().value_or(0);
-  if (used_bytes > usable_bytes &&
-      count_pool_domains(*status.map) > status.map->settings.pool_replica_count) {
-    risks.add_risk(Health::kOk,
-                   fmt::format("The pool holds {}, and can rebuild only {} after its largest "
-                               "failure domain fails. Delete or trim data, or add a pool node.",
-                               format_size(used_bytes), format_size(usable_bytes)));
+  if (used_bytes > usable_bytes && reserves_rebuild_space(*status.map)) {
+    risks.add_risk(Health::kOk, fmt::format("The pool holds {}, and can rebuild only {} after {} "
+                                            "fails. Delete or trim data, or add a pool node.",
+                                            format_size(used_bytes), format_size(usable_bytes),
+                                            count_pool_domains(*status.map) > kMinPoolReplicaCount
+                                                ? "its largest failure domain"
+                                                : "a machine or a pool node"));
   }
 }
 

@@ -497,6 +497,23 @@ Transition make_move_cancellation_transition(const ReplicaReport& target) {
   });
 }
 
+bool can_cancel_replacement(const ClusterMap& map, const BaseSlice& base, ShardId shard) {
+  const PoolReplica* replica = find_pool_replica(base, shard);
+  return replica != nullptr && is_active(*replica) && is_partial(*replica) &&
+         is_replacement_optional(map, base) && !base.has_three_complete_replicas;
+}
+
+Transition make_replacement_cancellation_transition(ShardId shard,
+                                                    std::vector<ReplicaReport> replicas) {
+  return make_replica_transition(
+      std::move(replicas), [shard](MapEditor& editor, const ReplicaReport& report) {
+        const ClusterMap& map = editor.get_map();
+        if (!can_cancel_replacement(map, *map.base_slices[report.base_index], shard)) return;
+        record_probe("pool.full_replacement_dropped");
+        evict_replica(editor, report.base_index, shard.node);
+      });
+}
+
 Transition make_pool_loss_transition(RoutingKey key, MapVersion epoch, uint64_t write_map_version) {
   return [=](MapEditor& editor) -> Result<void> {
     const ClusterMap& map = editor.get_map();

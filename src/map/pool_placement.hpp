@@ -101,6 +101,11 @@ Transition make_confirmation_transition(std::vector<ReplicaReport> replicas);
 
 // Drops the syncing replica of a base slice that is fully redundant at the pool epoch of `target`.
 Transition make_move_cancellation_transition(const ReplicaReport& target);
+// Whether the partial replica on `shard` is a third one that the base slice can do without.
+bool can_cancel_replacement(const ClusterMap& map, const BaseSlice& base, ShardId shard);
+// Drops such replicas, because writes need their space.
+Transition make_replacement_cancellation_transition(ShardId shard,
+                                                    std::vector<ReplicaReport> replicas);
 
 // An intent or a lock of the slice of `key` at `epoch`, written at `write_map_version`, is
 // unusable. Declares its base slice lost, unless the slice has changed or a later loss covers that

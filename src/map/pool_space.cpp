@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <optional>
 #include <set>
 #include <utility>
 
+#include "base/test_hooks.hpp"
 #include "block/storage_limits.hpp"
 #include "map/drain_transitions.hpp"
 #include "map/failure_domains.hpp"
@@ -21,7 +23,66 @@ int64_t get_limit_bytes(const PoolUsage& usage, int64_t percent) {
   return static_cast<int64_t>(usage.capacity_bytes) / 100 * percent;
 }
 
+struct PoolTotals {
+  DomainCapacities capacities;
+  uint64_t used_bytes = 0;
+  uint64_t shard_count = 0;
+  // Of the largest machine or node of each domain that is not all of that domain.
+  DomainCapacities part_capacities;
+};
+
+PoolTotals sum_pool_members(const ClusterMap& map) {
+  PoolTotals totals;
+  std::map<std::pair<std::string_view, std::string_view>, uint64_t> machine_capacities;
+  std::vector<std::pair<std::string_view, uint64_t>> parts;
+  for (const auto& [id, node] : *map.nodes) {
+    if (!is_pool_member(node)) continue;
+    totals.shard_count += node.shard_count;
+    uint64_t capacity_bytes = 0;
+    for (uint32_t index = 0; index < node.shard_count; ++index) {
+      const PoolUsage usage = get_shard_usage(node, index);
+      capacity_bytes += usage.capacity_bytes;
+      totals.used_bytes += usage.used_bytes;
+    }
+    totals.capacities[node.failure_domain] += capacity_bytes;
+    machine_capacities[{node.failure_domain, node.control_endpoint.host}] += capacity_bytes;
+    parts.emplace_back(node.failure_domain, capacity_bytes);
+  }
+  for (const auto& [key, bytes] : machine_capacities) parts.emplace_back(key.first, bytes);
+  for (const auto& [domain, bytes] : parts) {
+    if (bytes == totals.capacities[domain]) continue;
+    totals.part_capacities[domain] = std::max(totals.part_capacities[domain], bytes);
+  }
+  return totals;
+}
+
+// Returns what fits after the worst failure that the pool rebuilds, or nothing if there is none.
+// Within one of only two domains, the rest of that domain gets the replicas, and writes need them.
+std::optional<uint64_t> compute_surviving_capacity(const PoolTotals& totals,
+                                                   uint32_t replica_count) {
+  if (totals.capacities.size() > replica_count) {
+    DomainCapacities capacities = totals.capacities;
+    capacities.erase(
+        std::ranges::max_element(capacities, {}, &DomainCapacities::value_type::second));
+    return compute_replicated_capacity(capacities, replica_count);
+  }
+  std::optional<uint64_t> min_bytes;
+  if (totals.capacities.size() != kMinPoolReplicaCount) return min_bytes;
+  for (const auto& [domain, part_bytes] : totals.part_capacities) {
+    DomainCapacities capacities = totals.capacities;
+    capacities[domain] -= part_bytes;
+    min_bytes = std::min(min_bytes.value_or(UINT64_MAX),
+                         compute_replicated_capacity(capacities, replica_count));
+  }
+  return min_bytes;
+}
+
 }  // namespace
+
+bool is_replacement_optional(const ClusterMap& map, const BaseSlice& base) {
+  return count_pool_replicas(base, ReplicaState::kInSync) >= kMinPoolReplicaCount &&
+         !is_fully_redundant(map, base) && is_rule_enabled("pool.limit_third_replicas");
+}
 
 bool is_replacing_existing_replica(const ClusterMap& map, const BaseSlice& base,
                                    const PoolReplica& copy) {
@@ -124,8 +185,30 @@ int64_t SpaceForecast::estimate_replica_bytes(size_t base_index) const {
   return static_cast<int64_t>(bytes);
 }
 
+// The margin is above the copy's limit, so that rounded reports withhold no copy that would fit.
+bool SpaceForecast::can_hold_replica(ShardId shard, size_t base_index) const {
+  const ShardSpace& space = shards_.at(shard);
+  const PoolReplica copy{.shard = shard, .state = ReplicaState::kSyncing};
+  const int64_t limit_percent = get_copy_limit_percent(map_, *map_.base_slices[base_index], copy);
+  return !space.usage.has_blocked_copy &&
+         space.get_excess_bytes(limit_percent + 2 * kPlanningMarginPercent,
+                                estimate_replica_bytes(base_index)) == 0;
+}
+
 uint64_t SpaceForecast::count_blocked_bytes() const {
   int64_t bytes = 0;
+  for (size_t index = 0; index < map_.base_slices.size(); ++index) {
+    const BaseSlice& base = *map_.base_slices[index];
+    if (!is_replacement_optional(map_, base) || has_returning_replica(map_, base) ||
+        count_active_replicas(base) >= map_.settings.pool_replica_count) {
+      continue;
+    }
+    const auto lacks_space = [&](const auto& entry) {
+      return !entry.second.node->is_draining && !is_domain_in_use(map_, base, *entry.second.node) &&
+             !can_hold_replica(entry.first, index);
+    };
+    if (std::ranges::any_of(shards_, lacks_space)) bytes += estimate_replica_bytes(index);
+  }
   for (const auto& [id, shard] : shards_) {
     const int64_t excess = shard.get_excess_bytes(shard.rebuild_limit_percent);
     const int64_t min_bytes = shard.usage.has_blocked_copy ? int64_t{kExtentSize} : 0;
@@ -169,34 +252,26 @@ uint32_t count_storable_replicas(const ClusterMap& map, size_t domain_count) {
   return std::clamp<size_t>(domain_count, kMinPoolReplicaCount, map.settings.pool_replica_count);
 }
 
+bool reserves_rebuild_space(const ClusterMap& map) {
+  return compute_surviving_capacity(sum_pool_members(map),
+                                    count_storable_replicas(map, count_pool_domains(map)))
+      .has_value();
+}
+
 uint64_t estimate_usable_bytes(const ClusterMap& map) {
   const uint32_t replica_count = count_storable_replicas(map, count_pool_domains(map));
-  DomainCapacities capacities;
-  uint64_t used_bytes = 0;
-  uint64_t shard_count = 0;
-  for (const auto& [id, node] : *map.nodes) {
-    if (!is_pool_member(node)) continue;
-    shard_count += node.shard_count;
-    for (uint32_t index = 0; index < node.shard_count; ++index) {
-      const PoolUsage usage = get_shard_usage(node, index);
-      capacities[node.failure_domain] += usage.capacity_bytes;
-      used_bytes += usage.used_bytes;
-    }
-  }
-  const uint64_t full_bytes = compute_replicated_capacity(capacities, replica_count);
-  uint64_t usable_bytes = full_bytes;
-  if (capacities.size() > replica_count) {
-    capacities.erase(
-        std::ranges::max_element(capacities, {}, &DomainCapacities::value_type::second));
-    usable_bytes = compute_replicated_capacity(capacities, replica_count) / 100 *
-                   (kReplacementLimitPercent - kPlanningMarginPercent);
-  }
+  const PoolTotals totals = sum_pool_members(map);
+  const uint64_t full_bytes = compute_replicated_capacity(totals.capacities, replica_count);
+  const std::optional<uint64_t> surviving_bytes = compute_surviving_capacity(totals, replica_count);
+  const uint64_t usable_bytes =
+      surviving_bytes ? *surviving_bytes / 100 * (kReplacementLimitPercent - kPlanningMarginPercent)
+                      : full_bytes;
   // A rebuild brings the index pages of its data with it.
   const double stored_share =
       static_cast<double>(usable_bytes) / std::max(static_cast<double>(full_bytes), 1.0);
   const auto paged_bytes =
-      static_cast<uint64_t>(static_cast<double>(used_bytes) / replica_count * stored_share);
-  return subtract_index_pages(map, usable_bytes, paged_bytes, shard_count);
+      static_cast<uint64_t>(static_cast<double>(totals.used_bytes) / replica_count * stored_share);
+  return subtract_index_pages(map, usable_bytes, paged_bytes, totals.shard_count);
 }
 
 }  // namespace symblock

@@ -23,6 +23,9 @@ bool is_replacing_existing_replica(const ClusterMap& map, const BaseSlice& base,
 int64_t get_copy_limit_percent(const ClusterMap& map, const BaseSlice& base,
                                const PoolReplica& copy);
 
+// Whether the base slice takes writes without any of its partial replicas, and lacks redundancy.
+bool is_replacement_optional(const ClusterMap& map, const BaseSlice& base);
+
 // Returns the shard's report, or that of an empty shard.
 PoolUsage get_shard_usage(const Node& node, uint32_t shard_index);
 uint64_t get_replica_bytes(const PoolUsage& usage, uint32_t base_index);
@@ -53,7 +56,10 @@ class SpaceForecast {
   [[nodiscard]] const ShardSpace& get_shard(ShardId shard) const { return shards_.at(shard); }
   // Returns the size of a complete replica.
   [[nodiscard]] int64_t estimate_replica_bytes(size_t base_index) const;
-  // Returns the space that the rebuilds lack on their shards.
+  // Whether a further replica of the base slice could be completed on `shard`.
+  [[nodiscard]] bool can_hold_replica(ShardId shard, size_t base_index) const;
+  // Returns the space that the rebuilds lack on their shards, and that of the optional replacements
+  // that no shard can hold.
   [[nodiscard]] uint64_t count_blocked_bytes() const;
 
   // `count` is 1 for a new replica, and -1 for a dropped one.
@@ -73,9 +79,11 @@ uint64_t subtract_index_pages(const ClusterMap& map, uint64_t capacity_bytes, ui
 size_t count_pool_domains(const ClusterMap& map);
 // Returns the replicas of a block in `domain_count` failure domains, which may be below the target.
 uint32_t count_storable_replicas(const ClusterMap& map, size_t domain_count);
-// Returns the data that the pool can rebuild after any failure domain has failed. With no more
-// domains than replicas nothing is rebuilt, and it is all that fits. Nodes that are down count, and
-// those that an administrator has drained do not.
+// Whether estimate_usable_bytes keeps space for a rebuild.
+bool reserves_rebuild_space(const ClusterMap& map);
+// Returns the data that the pool can rebuild after any failure domain has failed, or with two
+// domains, after a machine or a node of one has. Where no write could wait for a rebuild, it is all
+// that fits. Nodes that are down count, and those that an administrator has drained do not.
 uint64_t estimate_usable_bytes(const ClusterMap& map);
 
 }  // namespace symblock

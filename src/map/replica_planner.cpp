@@ -95,6 +95,11 @@ void ReplicaPlanner::add_missing_replicas(size_t base_index, bool may_use_draini
        count < map_.settings.pool_replica_count; ++count) {
     const auto shard = choose_shard(base_index, kPlannedPercent);
     if (!shard) return;
+    // Every write would wait for a replacement that has no space.
+    if (is_replacement_optional(map_, get_base(base_index)) &&
+        !space_.can_hold_replica(*shard, base_index)) {
+      return;
+    }
     if (get_load(*shard).node.is_draining &&
         (!may_use_draining_node || count >= kMinPoolReplicaCount ||
          has_returning_replica(map_, get_base(base_index)))) {

@@ -12,6 +12,7 @@
 #include "base/files.hpp"
 #include "base/huge_pages.hpp"
 #include "base/identifier.hpp"
+#include "base/machine_resources.hpp"
 #include "cache/cache_check.hpp"
 #include "cache/cache_file.hpp"
 #include "control/admission.hpp"
@@ -241,6 +242,7 @@ Result<void> run_pool_shards(const ClusterConfig& config, const PoolConfig& pool
           PoolOptions{.failure_timeout = config.failure_timeout,
                       .index_cache_bytes = pool.index_cache_size,
                       .page_delta_bytes = kPageDeltaCacheRatio * pool.index_cache_size,
+                      .max_index_memory_bytes = get_memory_limit() / 2 / pool.shard_count,
                       .is_file_preallocated = is_preallocated});
       shards[index]->open([&disk_ids, index](Result<uint64_t> disk_id) {
         disk_ids[index].set_value(std::move(disk_id));

@@ -6,9 +6,6 @@
 namespace symblock::pool {
 namespace {
 
-// The copies of a page in the log, and in the space that is kept for two checkpoints.
-constexpr int64_t kReservedPageSize = int64_t{3} * kPageCopyCount * kSlotSize;
-
 // The memory of a full extent, including the allocator's overhead.
 constexpr size_t kMaxResidentSize = sizeof(ExpandedExtent) + sizeof(CachedExtent) + 80;
 
@@ -118,6 +115,29 @@ void ExtentCache::unpin_extent(CachedExtent& extent) {
   }
 }
 
+uint32_t ExtentCache::estimate_trim_pages(const CachedExtent* extent, uint32_t moved_count) const {
+  const size_t history_size = moved_count + (extent == nullptr ? 0 : extent->get_history().size());
+  // The trim adds a run of tombstones, and may divide another.
+  const size_t entry_count = history_size + 2 +
+                             (extent == nullptr ? 0
+                                                : extent->contents.get_block_count() +
+                                                      extent->contents.get_tombstones().size());
+  const bool adds_own_page =
+      entry_count > max_inline_entry_count_ / 2 && (extent == nullptr || !is_pageable(*extent));
+  uint32_t page_count = adds_own_page ? 1 : 0;
+  if (moved_count != 0 && history_size > kMaxUnpagedHistorySize) {
+    page_count += history_size <= kMaxHistoryPageSize ? 1 : 4;
+  }
+  return page_count;
+}
+
+void ExtentCache::add_trim_index(ExtentDirectory& directory, int64_t page_size,
+                                 int64_t inline_size) {
+  totals_.trim_page_size += page_size;
+  totals_.trim_inline_size += inline_size;
+  directory.trim_index_size += page_size + inline_size;
+}
+
 void ExtentCache::update_totals(ExtentDirectory& directory, const ExtentKey& key,
                                 const DirectoryEntry& entry, int64_t sign) {
   if (entry.is_empty() && !entry.page.is_valid()) return;
@@ -140,14 +160,19 @@ void ExtentCache::update_totals(ExtentDirectory& directory, const ExtentKey& key
                         (1 + summary->page_count) * kReservedPageSize);
   }
   const int64_t tombstone_sign = has_history || entry.keeps_tombstones ? 0 : sign;
+  const int64_t block_count = entry.block_count + int64_t{history.block_count};
+  const bool has_trim_index =
+      (history.digest != 0 || entry.keeps_tombstones) && is_rule_enabled("pool.count_trim_index");
   const CachedExtent* extent = entry.cached.get();
   if (extent != nullptr && (extent->is_resident || !entry.page.is_valid()) &&
       !is_pageable(*extent)) {
     const Extent& contents = extent->contents;
     const int64_t history_count = std::ssize(extent->get_history());
-    totals_.inline_size +=
-        sign * static_cast<int64_t>(sizeof(LogOperation) + contents.get_encoded_size() +
-                                    history_count * kEncodedHistoryEntrySize);
+    const auto inline_size =
+        static_cast<int64_t>(sizeof(LogOperation) + contents.get_encoded_size() +
+                             history_count * kEncodedHistoryEntrySize);
+    totals_.inline_size += sign * inline_size;
+    totals_.inline_count += sign;
     const int64_t tombstone_count = std::ssize(contents.get_tombstones());
     totals_.tombstone_size += tombstone_sign * tombstone_count * reserved_entry_size;
     // An auxiliary extent never gets a page.
@@ -155,6 +180,12 @@ void ExtentCache::update_totals(ExtentDirectory& directory, const ExtentKey& key
       const int64_t entry_count =
           static_cast<int64_t>(contents.get_block_count()) + tombstone_count + history_count;
       totals_.excess_entry_count += sign * std::max<int64_t>(entry_count - max_count / 2, 0);
+      if (has_trim_index) {
+        const int64_t excess_count =
+            std::max<int64_t>(entry_count - std::max(block_count, max_count / 2), 0);
+        add_trim_index(directory, sign * (excess_count * kReservedPageSize / (max_count / 2 + 1)),
+                       block_count == 0 ? sign * 2 * inline_size : 0);
+      }
     }
   } else {
     if (entry.has_tombstones && entry.block_count <= max_inline_entry_count_) {
@@ -164,6 +195,16 @@ void ExtentCache::update_totals(ExtentDirectory& directory, const ExtentKey& key
     if (summary != nullptr) {
       totals_.pageable_count += sign * summary->page_count;
       totals_.inline_size += sign * int64_t{sizeof(LogOperation) + sizeof(HistoryRecord)};
+    }
+    const int64_t trim_page_count =
+        1 + (summary == nullptr ? 0 : int64_t{summary->page_count}) - block_count / (max_count + 1);
+    if (has_trim_index && trim_page_count > 0) {
+      add_trim_index(directory, sign * trim_page_count * kReservedPageSize, 0);
+      // The volume's figures show these slots, and so a full shard purges a deleted one for them.
+      const int64_t slot_change = sign * trim_page_count * int64_t{kPageCopyCount};
+      block_count_changes_[history.digest != 0 ? get_history_key(key.volume_id) : key.volume_id] +=
+          slot_change;
+      if (history.digest != 0) totals_.history_block_count += slot_change;
     }
   }
   if (!is_auxiliary_block(key.first_block)) {
@@ -199,7 +240,8 @@ void ExtentCache::update_summary(const CachedExtent& extent, DirectoryEntry& ent
   summary.record.digest = extent.history == nullptr ? 0 : extent.history->get_digest();
   summary.record.block_count = extent.history == nullptr ? 0 : extent.history->get_block_count();
   summary.record.changed_version = changed_version;
-  summary.page_count = std::max<uint32_t>(summary.pages.size(), extent.get_page_count() - 1);
+  // The stored pages of a history that has shrunk are garbage that the next checkpoint releases.
+  summary.page_count = extent.history == nullptr ? 0 : extent.history->get_expected_page_count();
   summary.collectable_count = collectable_count;
 }
 

@@ -11,17 +11,25 @@
 
 namespace symblock::pool {
 
+// The copies of a page in the log, and in the space that is kept for two checkpoints.
+inline constexpr int64_t kReservedPageSize = int64_t{3} * kPageCopyCount * kSlotSize;
+
 // Sums over the directory entries.
 struct ExtentTotals {
   int64_t block_count = 0;          // Without discarded directories.
   int64_t data_block_count = 0;     // Also without auxiliary blocks.
-  int64_t history_block_count = 0;  // With discarded directories.
+  int64_t history_block_count = 0;  // With discarded directories, and the slots of trim pages.
   int64_t pageable_count = 0;       // With their history pages.
-  int64_t inline_size = 0;  // The bytes of the other extents and of the summaries in a checkpoint.
+  int64_t inline_size = 0;   // The bytes of the other extents and of the summaries in a checkpoint.
+  int64_t inline_count = 0;  // Those extents.
   int64_t delta_count = 0;
   int64_t delta_size = 0;          // Of their entries.
   int64_t excess_entry_count = 0;  // Their entries beyond half of the most that stay inline.
   int64_t tombstone_size = 0;      // An upper bound of the usable bytes that tombstones take.
+  // The trim index is the part of the index that histories and clones' tombstones need beyond one
+  // page per smallest pageable number of blocks. It counts as live data.
+  int64_t trim_page_size = 0;    // Its expected pages, at kReservedPageSize each.
+  int64_t trim_inline_size = 0;  // Its extents without any block, in two checkpoints.
 };
 
 class ExtentCache {
@@ -52,6 +60,13 @@ class ExtentCache {
   [[nodiscard]] uint64_t count_expected_pages() const {
     return totals_.pageable_count + totals_.excess_entry_count / (max_inline_entry_count_ / 2 + 1);
   }
+  // The memory of the directories, the summaries and the extents without pages.
+  [[nodiscard]] uint64_t estimate_unevictable_bytes() const {
+    constexpr int64_t kInlineExtentSize = 200;  // Beside its bytes in a checkpoint.
+    constexpr int64_t kDirectoryEntrySize = 75;
+    return totals_.inline_size + totals_.inline_count * kInlineExtentSize +
+           totals_.pageable_count * kDirectoryEntrySize;
+  }
   // In pages. Pinned extents may exceed it.
   [[nodiscard]] size_t get_capacity() const { return capacity_; }
   [[nodiscard]] size_t get_dirty_count() const { return dirty_page_count_; }
@@ -63,6 +78,11 @@ class ExtentCache {
                    extent.get_history().size() >
                max_inline_entry_count_;
   }
+
+  // Returns an upper bound of the pages that the resident `extent`, or a null one, gains by a trim
+  // that moves `moved_count` entries into its history.
+  [[nodiscard]] uint32_t estimate_trim_pages(const CachedExtent* extent,
+                                             uint32_t moved_count) const;
 
   // Adds the extent if it is missing. It is neither evicted nor erased until unpin_extent.
   CachedExtent& pin_extent(ExtentDirectory& directory, const ExtentKey& key);
@@ -119,6 +139,7 @@ class ExtentCache {
   // `sign` is 1 to add the entry to the sums, and -1 to subtract it.
   void update_totals(ExtentDirectory& directory, const ExtentKey& key, const DirectoryEntry& entry,
                      int64_t sign);
+  void add_trim_index(ExtentDirectory& directory, int64_t page_size, int64_t inline_size);
   VersionSummary& edit_summary(const CachedExtent& extent, DirectoryEntry& entry) const;
   void update_summary(const CachedExtent& extent, DirectoryEntry& entry,
                       uint32_t collectable_count) const;

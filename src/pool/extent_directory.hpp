@@ -130,6 +130,7 @@ struct ExtentDirectory {
   absl::btree_map<ExtentKey, PageDelta> deltas;  // The stored ones. None is empty.
   int64_t block_count = 0;                       // With those of the histories.
   int64_t data_block_count = 0;                  // Without auxiliary blocks.
+  int64_t trim_index_size = 0;                   // Its part of both sizes in ExtentTotals.
   uint64_t digest = 0;                           // Of the newest entries.
   uint64_t history_digest = 0;
   absl::btree_set<ExtentKey> deferred_keys;         // Those with deferred work, after the replay.

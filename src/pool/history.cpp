@@ -9,7 +9,7 @@ namespace {
 void for_each_page_range(HistoryEntries entries, IndexRange range, const auto& visit) {
   if (entries.empty()) return;
   if (entries.size() <= kMaxHistoryPageSize || range.first_index + 1 == range.end_index) {
-    return visit(range);
+    return visit(range, entries.size());
   }
   const uint32_t middle_index = (range.first_index + range.end_index) / 2;
   for (const IndexRange half :
@@ -82,9 +82,20 @@ void History::update_sums(HistoryEntries entries, int sign) {
 }
 
 void History::count_pages() {
-  page_count_ = 0;
+  page_count_ = expected_page_count_ = 0;
   if (entries_.size() <= kMaxUnpagedHistorySize) return;
-  for_each_page_range(entries_, {}, [this](IndexRange /*page_range*/) { ++page_count_; });
+  // A full page is about to become two. The first entry of each block is exempt, so the history of
+  // a single snapshot counts as one page.
+  constexpr size_t kSplitPageSize = kMaxHistoryPageSize / 2;
+  size_t charged_size = 0;
+  for_each_page_range(entries_, {}, [&](IndexRange /*page_range*/, size_t page_size) {
+    ++page_count_;
+    charged_size += std::max(page_size, kSplitPageSize);
+  });
+  charged_size -= std::min<size_t>(charged_size, kBlocksPerExtent);
+  expected_page_count_ = is_rule_enabled("pool.expect_history_splits")
+                             ? std::max<uint32_t>(page_count_, charged_size / kSplitPageSize)
+                             : page_count_;
 }
 
 void History::replace_entries(IndexRange range, HistoryEntries entries) {
@@ -110,7 +121,8 @@ void History::replace_entries(IndexRange range, HistoryEntries entries) {
 std::vector<IndexRange> History::list_page_ranges() const {
   std::vector<IndexRange> ranges;
   if (page_count_ == 0) return ranges;
-  for_each_page_range(entries_, {}, [&](IndexRange range) { ranges.push_back(range); });
+  for_each_page_range(entries_, {},
+                      [&](IndexRange range, size_t /*page_size*/) { ranges.push_back(range); });
   return ranges;
 }
 

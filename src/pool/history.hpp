@@ -67,6 +67,8 @@ class History {
   // The extent is halved until each range fits a page. Empty ranges have none.
   [[nodiscard]] std::vector<IndexRange> list_page_ranges() const;
   [[nodiscard]] uint32_t get_page_count() const { return page_count_; }
+  // Also counts the splits that are close, so that one more entry per block adds at most 4 pages.
+  [[nodiscard]] uint32_t get_expected_page_count() const { return expected_page_count_; }
 
   // Whether the index still has the stored page of `range` when a write that begins now is applied,
   // and that page has these entries.
@@ -85,6 +87,7 @@ class History {
   uint64_t digest_ = 0;
   uint32_t block_count_ = 0;
   uint32_t page_count_ = 0;
+  uint32_t expected_page_count_ = 0;
   BlockBitmap changed_blocks_;  // Since the last write began.
   BlockBitmap written_blocks_;  // By the writes in progress.
   uint32_t write_count_ = 0;

@@ -15,7 +15,7 @@ struct HistoryPage {
 struct VersionSummary {
   HistoryRecord record;
   std::vector<HistoryPage> pages;  // The stored ones, in the order of their ranges.
-  uint32_t page_count = 0;         // At least theirs, and at least History::get_page_count.
+  uint32_t page_count = 0;         // History::get_expected_page_count, or theirs before a load.
   // CollectableTombstones::entry_count. It is unknown until the first load after a restart.
   std::optional<uint32_t> collectable_count;
 

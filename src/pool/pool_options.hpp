@@ -35,6 +35,8 @@ struct PoolOptions {
   uint64_t index_cache_bytes = kDefaultIndexCacheSize;
   // Bounds the memory for the changes of index pages that are stored as deltas.
   uint64_t page_delta_bytes = kPageDeltaCacheRatio * kDefaultIndexCacheSize;
+  // Bounds the part of the index that cannot be evicted. Near it, the shard's capacity falls.
+  uint64_t max_index_memory_bytes = UINT64_MAX;
   // An extent with at most this many blocks and runs of tombstones gets no page.
   uint32_t max_inline_entry_count = 32;
   StepLimit step_limit;

@@ -153,7 +153,7 @@ void PoolStore::flush() {
 
 void PoolStore::publish_usage() {
   metrics_.capacity_bytes = get_usable_slot_count() * kFullPercent / 100 * kBlockSize;
-  metrics_.used_bytes = index_.get_block_count() * kBlockSize;
+  metrics_.used_bytes = count_live_blocks() * kBlockSize;
   metrics_.pool_snapshot_bytes = index_.get_cache().get_totals().history_block_count * kBlockSize;
 }
 
@@ -211,16 +211,62 @@ uint64_t PoolStore::get_headroom_slot_count() const {
   return std::max(kMinHeadroomSlotCount, get_slot_count() / 32);
 }
 
+uint64_t PoolStore::get_index_slot_count(uint64_t page_count) const {
+  return 2 * get_checkpoint_slot_count(page_count) + kPageCopyCount * page_count;
+}
+
+uint64_t PoolStore::get_trim_index_slot_count() const {
+  const ExtentCache& cache = index_.get_cache();
+  const uint64_t inline_count = cache.get_totals().trim_inline_size / kSlotSize;
+  if (cache.get_totals().trim_page_size < kReservedPageSize) return inline_count;
+  const uint64_t page_count = cache.count_expected_pages();
+  const uint64_t trim_page_count =
+      std::min<uint64_t>(cache.get_totals().trim_page_size / kReservedPageSize, page_count);
+  return inline_count + get_index_slot_count(page_count) -
+         get_index_slot_count(page_count - trim_page_count);
+}
+
+uint64_t PoolStore::count_data_blocks() const {
+  return index_.get_cache().get_totals().data_block_count + get_trim_index_slot_count();
+}
+
+uint64_t PoolStore::count_live_blocks() const {
+  return index_.get_block_count() + get_trim_index_slot_count();
+}
+
+uint64_t PoolStore::count_replica_blocks(const Replica& replica) const {
+  const ExtentDirectory& directory = *replica.directory;
+  if (directory.trim_index_size == 0) return directory.data_block_count;
+  const ExtentTotals& totals = index_.get_cache().get_totals();
+  const double share = static_cast<double>(directory.trim_index_size) /
+                       static_cast<double>(totals.trim_page_size + totals.trim_inline_size);
+  return directory.data_block_count +
+         static_cast<uint64_t>(share * static_cast<double>(get_trim_index_slot_count()));
+}
+
 uint64_t PoolStore::get_usable_slot_count() const {
   return get_usable_slot_count(index_.get_cache().count_expected_pages());
 }
 
 uint64_t PoolStore::get_usable_slot_count(uint64_t page_count) const {
   const uint32_t segment_size = segments_.get_slots_per_segment();
-  const uint64_t overhead =
-      estimate_collection_slot_count(segment_size) + get_headroom_slot_count() +
-      2 * (get_checkpoint_slot_count(page_count) + segment_size) + kPageCopyCount * page_count;
-  return get_slot_count() - std::min(overhead, get_slot_count());
+  const uint64_t overhead = estimate_collection_slot_count(segment_size) +
+                            get_headroom_slot_count() + uint64_t{2} * segment_size +
+                            get_index_slot_count(page_count);
+  const uint64_t slot_count = get_slot_count() + get_trim_index_slot_count();
+  return std::min(slot_count - std::min(overhead, slot_count), get_memory_block_limit());
+}
+
+uint64_t PoolStore::get_memory_block_limit() const {
+  const uint64_t memory_bytes = index_.get_cache().estimate_unevictable_bytes();
+  // The first blocks of any data are sparse, and so predict nothing.
+  if (memory_bytes <= options_.max_index_memory_bytes / 4 ||
+      !is_rule_enabled("pool.limit_index_memory")) {
+    return UINT64_MAX;
+  }
+  return static_cast<uint64_t>(static_cast<double>(count_live_blocks()) *
+                               static_cast<double>(options_.max_index_memory_bytes) /
+                               static_cast<double>(memory_bytes));
 }
 
 uint64_t PoolStore::get_max_append_slot_count() const {
@@ -267,25 +313,23 @@ Task<> PoolStore::wait_for_space(uint64_t slot_count, Duration cost) {
 
 uint64_t PoolStore::count_blocks_below(uint64_t percent) const {
   const uint64_t limit = get_usable_slot_count() * percent / 100;
-  return limit - std::min<uint64_t>(limit, index_.get_cache().get_totals().data_block_count);
+  return limit - std::min(limit, count_data_blocks());
 }
 
 bool PoolStore::is_usage_above(uint64_t percent) const {
-  const uint64_t data_count = index_.get_cache().get_totals().data_block_count;
-  return data_count * 100 > get_usable_slot_count() * percent;
+  return count_data_blocks() * 100 > get_usable_slot_count() * percent;
 }
 
 bool PoolStore::can_grow(uint64_t block_count, bool is_urgent) const {
   const ExtentTotals& totals = index_.get_cache().get_totals();
   const uint64_t usable_count = get_usable_slot_count(totals.pageable_count);
-  return (totals.block_count + block_count) * 100 <= usable_count * kUrgentPercent &&
-         (is_urgent ||
-          (totals.data_block_count + block_count) * 100 <= usable_count * kDestagePercent);
+  return (count_live_blocks() + block_count) * 100 <= usable_count * kUrgentPercent &&
+         (is_urgent || (count_data_blocks() + block_count) * 100 <= usable_count * kDestagePercent);
 }
 
 bool PoolStore::can_store_promised_blocks(uint64_t block_count) const {
   const ExtentTotals& totals = index_.get_cache().get_totals();
-  return (totals.block_count + block_count) * 100 <=
+  return (count_live_blocks() + block_count) * 100 <=
          get_usable_slot_count(totals.pageable_count) * kPromisedPercent;
 }
 
@@ -335,7 +379,7 @@ bool PoolStore::is_space_short() const {
 uint64_t PoolStore::get_overwritten_block_limit() const {
   const uint64_t usable_count = get_usable_slot_count();
   const uint64_t limit = usable_count * kPromisedPercent / 100;
-  return std::max(limit - std::min(limit, index_.get_block_count()), usable_count / 100);
+  return std::max(limit - std::min(limit, count_live_blocks()), usable_count / 100);
 }
 
 void PoolStore::raise_state(uint32_t base_index, const StoredReplicaState& minimum) {

@@ -53,6 +53,11 @@ class PoolStore {
   Task<> wait_for_space(uint64_t slot_count, Duration cost = {});
   // Afterward a restart reads no metadata that was written before the call.
   Task<> wait_for_new_checkpoint();
+  // The blocks of volumes, and the space of the trim index (ExtentTotals), which every limit counts
+  // like them.
+  [[nodiscard]] uint64_t count_data_blocks() const;
+  // One replica's part of them.
+  [[nodiscard]] uint64_t count_replica_blocks(const Replica& replica) const;
   // Whether the number of live blocks may grow by `block_count`. Urgent writes and auxiliary blocks
   // have a reserve.
   [[nodiscard]] bool can_grow(uint64_t block_count, bool is_urgent) const;
@@ -61,6 +66,10 @@ class PoolStore {
   // Whether garbage collection runs for lack of free segments.
   [[nodiscard]] bool is_space_short() const;
   [[nodiscard]] bool is_almost_full() const;
+  // Whether the index's memory, and not the file, limits the capacity.
+  [[nodiscard]] bool is_limited_by_memory() const {
+    return get_usable_slot_count() == get_memory_block_limit();
+  }
   // Whether hosts may only overwrite.
   [[nodiscard]] bool is_full() const;
   // An upper bound of the share of the file that tombstones make unusable.
@@ -94,6 +103,13 @@ class PoolStore {
   [[nodiscard]] uint64_t get_checkpoint_interval() const;
   [[nodiscard]] uint64_t get_reserved_slot_count() const;
   [[nodiscard]] uint64_t get_headroom_slot_count() const;
+  // The slots that `page_count` index pages take, with the reserve for two checkpoints.
+  [[nodiscard]] uint64_t get_index_slot_count(uint64_t page_count) const;
+  [[nodiscard]] uint64_t get_trim_index_slot_count() const;
+  // The live blocks that max_index_memory_bytes allows if the others are as sparse as the stored.
+  [[nodiscard]] uint64_t get_memory_block_limit() const;
+  // With auxiliary blocks.
+  [[nodiscard]] uint64_t count_live_blocks() const;
   [[nodiscard]] uint64_t get_usable_slot_count(uint64_t page_count) const;
   // With the index pages that a few more blocks would need. Writes are admitted by this count.
   [[nodiscard]] uint64_t get_usable_slot_count() const;

@@ -346,7 +346,8 @@ class ReplicaPull {
   Task<PoolStatus> commit_changes(PullChanges changes, const ComparePage* last_page) {
     if (!is_current()) co_return PoolStatus::kStale;
     if (options_.is_comparison && has_writes(changes, last_page)) co_return PoolStatus::kNoSpace;
-    if (changes.new_block_count != 0 && !can_grow(changes.new_block_count)) {
+    const bool needs_space = changes.new_block_count != 0 || adds_trim_index(changes);
+    if (needs_space && !can_grow(changes.new_block_count)) {
       co_return PoolStatus::kNoSpace;
     }
     std::vector<PeerReply> replies;
@@ -362,7 +363,7 @@ class ReplicaPull {
     const absl::Cleanup release = [this, count = changes.new_block_count] {
       resources_.pending_block_count -= count;
     };
-    if (changes.new_block_count != 0 && !can_grow(0)) co_return PoolStatus::kNoSpace;
+    if (needs_space && !can_grow(0)) co_return PoolStatus::kNoSpace;
     const bool is_final = last_page != nullptr && is_complete_;
     if (is_final) {
       changes.completions = list_missing_completions(last_page->completions);
@@ -457,6 +458,20 @@ class ReplicaPull {
     return missing;
   }
 
+  // A complete replica must catch up with trims even in a full shard, which has admitted them.
+  [[nodiscard]] bool adds_trim_index(const PullChanges& changes) const {
+    const PoolReplica* own = context_.find_own_replica(options_.base_index);
+    const ExtentCache& cache = store_.get_index().get_cache();
+    const auto adds_kept_tombstone = [&](const LogOperation& removal) {
+      const ExtentKey key = get_extent_key(removal.address);
+      return !is_block_erasure(removal.type) &&
+             (cache.keeps_tombstones(key) || !cache.get_cuts(key).empty());
+    };
+    return own != nullptr && is_partial(*own) &&
+           std::ranges::any_of(changes.removals, adds_kept_tombstone) &&
+           is_rule_enabled("pool.admit_copied_tombstones");
+  }
+
   [[nodiscard]] bool can_grow(uint64_t block_count) const {
     const PoolReplica* own = context_.find_own_replica(options_.base_index);
     // An in-sync replica lacks only writes that were in flight, and must not block a recovery.
@@ -465,8 +480,8 @@ class ReplicaPull {
     // writes.
     const bool is_replacing = is_replacing_existing_replica(
         context_.get_map(), context_.get_base(options_.base_index), *own);
-    const uint64_t expected_count = store_.get_index().get_cache().get_totals().data_block_count +
-                                    resources_.pending_block_count + block_count;
+    const uint64_t expected_count =
+        store_.count_data_blocks() + resources_.pending_block_count + block_count;
     const bool would_fill =
         store_.is_almost_full() || expected_count * kBlockSize > context_.metrics.capacity_bytes;
     // Dirty data keeps its space, unless writes or a recovery wait for this pull.

@@ -9,8 +9,32 @@ namespace {
 constexpr int kPromiseTimeoutFactor = 10;
 // Allocations leave complete replicas small enough for a rebuild.
 constexpr uint64_t kMaxCapacityPercent = 105;
+// The limit with the trims in progress, also for a trim that frees less than it adds.
+constexpr uint64_t kMaxTrimCapacityPercent = 115;
 // Stands for a write that has no version yet. It is even, so no snapshot contains it.
 constexpr WriteVersion kUnloggedVersion = UINT64_MAX - 1;
+
+// What a trim does to the blocks of one extent.
+struct TrimCounts {
+  uint32_t freed_count = 0;
+  uint32_t moved_count = 0;  // Their entries move into the history.
+  uint32_t added_count = 0;  // They have no data, and gain an entry.
+};
+
+TrimCounts count_trimmed_entries(const CachedExtent* extent, const PoolSpaceRequest& request,
+                                 SnapshotCuts cuts) {
+  TrimCounts counts;
+  const uint32_t first_index = request.first_block % kBlocksPerExtent;
+  for (uint32_t index = first_index; index < kBlocksPerExtent; ++index) {
+    if (!request.blocks.test(index - first_index)) continue;
+    const BlockEntry entry = extent == nullptr ? BlockEntry() : extent->contents.get_entry(index);
+    const bool is_held = entry.version != 0 && is_in_any_snapshot(entry.version, cuts);
+    counts.moved_count += is_held ? 1 : 0;
+    counts.freed_count += entry.has_data() && !is_held ? 1 : 0;
+    counts.added_count += entry.version == 0 || (is_held && !entry.has_data()) ? 1 : 0;
+  }
+  return counts;
+}
 
 }  // namespace
 
@@ -55,28 +79,45 @@ PoolStatus SpaceChecker::check_write(const ExtentId& id, const PoolSpaceRequest&
   return PoolStatus::kOk;
 }
 
-// The index lowers the capacity, and no floor releases a clone's tombstones. A long trim must still
-// reach the blocks that it frees, so those that only add tombstones pass until the margin is used.
+// No floor releases a clone's tombstones. A long trim must still reach the blocks that it frees, so
+// those that only add tombstones pass until the margin is used.
 PoolStatus SpaceChecker::check_trim(const ExtentId& id, const PoolSpaceRequest& request) {
   refresh_counts();
-  const uint64_t capacity = context_.metrics.capacity_bytes / kBlockSize;
-  if (complete_block_count_ * 100 < capacity * kMaxCapacityPercent ||
-      context_.find_own_replica(id.base_index)->state != ReplicaState::kInSync) {
-    return PoolStatus::kOk;
-  }
   const Replica* replica = context_.find_stored_replica(id.base_index);
   const CachedExtent* extent = replica == nullptr ? nullptr : replica->find_resident_extent(id.key);
-  if (extent == nullptr) return PoolStatus::kNoSpace;
-  const SnapshotCuts cuts = context_.store.get_index().get_cache().get_cuts(id.key);
-  bool adds_tombstone = false;
-  const uint32_t first_index = request.first_block % kBlocksPerExtent;
-  for (uint32_t index = first_index; index < kBlocksPerExtent; ++index) {
-    if (!request.blocks.test(index - first_index)) continue;
-    const BlockEntry entry = extent->contents.get_entry(index);
-    if (entry.has_data() && !is_in_any_snapshot(entry.version, cuts)) return PoolStatus::kOk;
-    adds_tombstone |= entry.version == 0;
+  const ExtentCache& cache = context_.store.get_index().get_cache();
+  const TrimCounts counts = count_trimmed_entries(extent, request, cache.get_cuts(id.key));
+  // One block stands for the inline entries.
+  const uint64_t block_count =
+      1 + cache.estimate_trim_pages(extent, counts.moved_count) * kReservedPageSize / kBlockSize;
+  if (counts.added_count == 0 || counts.freed_count >= block_count) return PoolStatus::kOk;
+  // A syncing replica may still lack the blocks that the trim frees, so only the others refuse it.
+  const bool is_in_sync = context_.find_own_replica(id.base_index)->state == ReplicaState::kInSync;
+  const uint64_t capacity = context_.metrics.capacity_bytes / kBlockSize;
+  const uint64_t data_count = context_.store.count_data_blocks();
+  const uint64_t complete_count =
+      data_count - std::min(data_count, data_block_count_ - complete_block_count_);
+  if (is_in_sync &&
+      ((counts.freed_count == 0 && complete_count * 100 >= capacity * kMaxCapacityPercent) ||
+       (complete_count + promised_trim_count_) * 100 >= capacity * kMaxTrimCapacityPercent)) {
+    return PoolStatus::kNoSpace;
   }
-  return adds_tombstone ? PoolStatus::kNoSpace : PoolStatus::kOk;
+  if (counts.moved_count != 0 && !context_.store.can_store_promised_blocks(block_count)) {
+    return PoolStatus::kDeferred;
+  }
+  if (!is_rule_enabled("pool.promise_trim_space")) return PoolStatus::kOk;
+  TrimPromise& promise = trim_promises_[id];
+  promised_trim_count_ += std::max(promise.block_count, block_count) - promise.block_count;
+  promise = {
+      std::max(promise.block_count, block_count),
+      context_.scheduler.get_time() + kPromiseTimeoutFactor * context_.options.failure_timeout};
+  return PoolStatus::kOk;
+}
+
+void SpaceChecker::release_trim_promise(const ExtentId& id) {
+  if (const auto node = trim_promises_.extract(id)) {
+    promised_trim_count_ -= node.mapped().block_count;
+  }
 }
 
 bool SpaceChecker::can_grant_any_write() const {
@@ -121,17 +162,28 @@ void SpaceChecker::refresh_counts() {
     promised_block_count_ -= entry.second.blocks.count_below(kBlocksPerExtent);
     return true;
   });
-  data_block_count_ = context_.store.get_index().get_cache().get_totals().data_block_count;
+  std::erase_if(trim_promises_, [&](const auto& entry) {
+    if (now < entry.second.expiry_time) return false;
+    promised_trim_count_ -= entry.second.block_count;
+    return true;
+  });
+  data_block_count_ = context_.store.count_data_blocks();
   complete_block_count_ =
       data_block_count_ - context_.reservations.get_surplus().count_partial_blocks();
 }
 
 void SpaceChecker::release_promises(uint32_t base_index, ByteSpan records) {
-  if (promises_.empty()) return;
+  if (promises_.empty() && trim_promises_.empty()) return;
   while (const auto record = consume_record(records)) {
     const RecordHeader& header = record->header;
-    const auto entry =
-        promises_.find({base_index, get_extent_key({header.volume_id, header.first_block})});
+    const ExtentId id{base_index, get_extent_key({header.volume_id, header.first_block})};
+    // The index grows only at the commit.
+    if (header.is_deletion() && trim_promises_.contains(id)) {
+      context_.store.get_log().commit([this, id](int error) {
+        if (error == 0) release_trim_promise(id);
+      });
+    }
+    const auto entry = promises_.find(id);
     if (entry == promises_.end()) continue;
     BlockBitmap& blocks = entry->second.blocks;
     for (uint32_t offset = 0; offset < header.get_data_block_count(); ++offset) {

@@ -67,8 +67,9 @@ void SpaceReporter::handle_tick() {
   }
   logged_level_ = level;
   const std::string usage =
-      fmt::format("pool shard {} uses {} of {}", context_.get_shard_id().index,
-                  format_size(used_bytes), format_size(capacity_bytes));
+      fmt::format("pool shard {} uses {} of {}{}", context_.get_shard_id().index,
+                  format_size(used_bytes), format_size(capacity_bytes),
+                  context_.store.is_limited_by_memory() ? " (limited by its index's memory)" : "");
   if (level == SpaceLevel::kFull) {
     spdlog::error("{} and is full: writes to unallocated blocks fail with ENOSPC", usage);
   } else if (level == SpaceLevel::kLow) {

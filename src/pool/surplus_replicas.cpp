@@ -1,9 +1,17 @@
 #include "pool/surplus_replicas.hpp"
 
+#include "map/pool_placement.hpp"
 #include "map/replica_planner.hpp"
 #include "pool/shard_context.hpp"
 
 namespace symblock::pool {
+namespace {
+
+// Shares of the capacity. Copies stop below the first, and writes wait only above it.
+constexpr uint64_t kCancellationPercent = 110;
+constexpr uint64_t kRemainingPercent = 100;
+
+}  // namespace
 
 void SurplusReplicas::handle_map(const ClusterMap* previous) {
   const ClusterMap& map = context_.get_map();
@@ -33,12 +41,39 @@ void SurplusReplicas::handle_tick() {
     partial_indexes_.erase(index);
     return true;
   });
+  cancel_replacements();
+}
+
+void SurplusReplicas::cancel_replacements() {
+  const Timestamp now = context_.scheduler.get_time();
+  const uint64_t capacity = context_.metrics.capacity_bytes / kBlockSize;
+  uint64_t block_count = context_.store.count_data_blocks();
+  if (!context_.is_serving || now < next_cancellation_time_ ||
+      block_count * 100 <= capacity * kCancellationPercent) {
+    return;
+  }
+  next_cancellation_time_ = now + context_.options.failure_timeout;
+  std::vector<ReplicaReport> replicas;
+  for (const uint32_t index : partial_indexes_) {
+    if (block_count * 100 <= capacity * kRemainingPercent) break;
+    const BaseSlice& base = context_.get_base(index);
+    if (!can_cancel_replacement(context_.get_map(), base, context_.get_shard_id())) continue;
+    replicas.push_back({index, base.pool_epoch});
+    block_count -=
+        context_.store.count_replica_blocks(context_.store.get_index().get_replica(index));
+  }
+  if (replicas.empty()) return;
+  // The planner then names no other replacement on this shard until its report is exact.
+  context_.usage_reporter.record_blocked_copy();
+  context_.control.propose(
+      make_replacement_cancellation_transition(context_.get_shard_id(), std::move(replicas)));
 }
 
 uint64_t SurplusReplicas::count_partial_blocks() const {
   uint64_t block_count = 0;
   for (const uint32_t index : partial_indexes_) {
-    block_count += context_.store.get_index().get_replica(index).directory->data_block_count;
+    block_count +=
+        context_.store.count_replica_blocks(context_.store.get_index().get_replica(index));
   }
   return block_count;
 }

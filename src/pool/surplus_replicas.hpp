@@ -28,7 +28,12 @@ class SurplusReplicas {
   }
 
  private:
+  // Drops unfinished third replicas once hosts' writes have filled the shard beyond any copy's
+  // limit.
+  void cancel_replacements();
+
   ShardContext& context_;
+  Timestamp next_cancellation_time_{};
   // The base slices whose replica is partial, or is dropped and still has blocks.
   std::set<uint32_t> partial_indexes_;
   std::set<uint32_t> dropped_indexes_;   // The dropped ones among them.

@@ -70,7 +70,8 @@ PoolUsage UsageReporter::measure_usage() const {
   uint64_t small_count = 0;
   for (const uint32_t index : context_.reservations.get_surplus().get_complete_indexes()) {
     const uint64_t bytes =
-        context_.store.get_index().get_replica(index).directory->data_block_count * kBlockSize;
+        context_.store.count_replica_blocks(context_.store.get_index().get_replica(index)) *
+        kBlockSize;
     usage.used_bytes += bytes;
     if (bytes >= usage.capacity_bytes / kLargeReplicaDivisor) {
       usage.large_replicas.push_back({index, bytes});

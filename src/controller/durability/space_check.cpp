@@ -6,8 +6,16 @@
 #include "controller/home/slice_home.hpp"
 #include "controller/intent/range_pieces.hpp"
 #include "controller/shard_context.hpp"
+#include "map/clone_parents.hpp"
 
 namespace symblock {
+namespace {
+
+// Trims take no credit. They need no check while this many blocks are reservable, which hold the
+// index pages of 30,000 of them.
+constexpr uint64_t kUncheckedTrimBlockCount = uint64_t{1} << 20;
+
+}  // namespace
 
 IoStatus SpacePlan::check_claims() const {
   for (const auto& [account, space] : claims) {
@@ -56,6 +64,25 @@ SpacePlan plan_pool_space(HomeContext& home, const BlockRange& range, bool has_p
   return plan;
 }
 
+std::set<uint64_t> list_checked_trim_extents(HomeContext& home, const BlockRange& range) {
+  const ClusterMap& map = home.shard.get_map();
+  const Ancestors ancestors = map.get_ancestors(range.volume_id);
+  std::set<uint64_t> extents;
+  if (ancestors.empty() || !is_rule_enabled("limit_clone_tombstones")) return extents;
+  const auto needs_check = [](const SpaceAccount* account) {
+    return account->requires_overwrite({kUncheckedTrimBlockCount});
+  };
+  for (const RangePiece& piece : list_range_pieces(map, range)) {
+    const uint64_t extent = piece.first_block / kBlocksPerExtent;
+    if (may_inherit_block(ancestors, extent * kBlocksPerExtent) &&
+        std::ranges::any_of(home.shard.space_ledger.list_accounts(map.get_base_slice(piece.key)),
+                            needs_check)) {
+      extents.insert(extent);
+    }
+  }
+  return extents;
+}
+
 SpaceVerdict check_pool_space(HomeContext& home, Request& request) {
   const SnapshotCuts cuts = home.shard.cache.get_cuts(request.header.volume_id);
   if (request.space_verdict && *request.space_verdict != SpaceVerdict::kFailed &&
@@ -71,9 +98,9 @@ SpaceVerdict check_pool_space(HomeContext& home, Request& request) {
   if (std::ranges::any_of(home.space.get_accounts(), &SpaceAccount::expects_space)) {
     check.flags = kPoolExpectsSpace;
   }
-  // Only a clone's whole blocks are checked for a trim. A part's header is no host's trim.
+  // Only a clone's whole blocks are checked for a trim. Another part's header is no trim.
   if (request.header.operation == IoOperation::kTrim && request.is_aligned() &&
-      !request.is_part()) {
+      (!request.is_part() || request.part.operation == PartOperation::kCheckTrim)) {
     check.flags |= kPoolChecksTrim;
   }
   for (uint32_t index = 0; index < request.block_count; ++index) {

@@ -81,6 +81,7 @@ std::optional<RequestExecutor::Outcome> RequestExecutor::try_part(Request& reque
       locks_.confirm_locks(request);
       return answer_after_commit(request, /*is_failed=*/false);
     case PartOperation::kCheckSpace:
+    case PartOperation::kCheckTrim:
       if (const auto outcome = check_overwrite(request)) return outcome;
       return finish_request(request, IoStatus::kOk);
     case PartOperation::kCheckEdge:
@@ -145,6 +146,9 @@ RequestExecutor::Outcome RequestExecutor::try_start_intent(Request& request) {
   if (header.operation == IoOperation::kWrite) {
     plan = plan_pool_space(home_, request.get_range(), /*has_payload=*/true);
     if (const auto outcome = reserve_space(request, plan)) return *outcome;
+  } else if (home_.shard.get_map().settings.cluster_version >= kClusterVersion5 &&
+             is_rule_enabled("check_trim_parts")) {
+    plan.overwrite_extents = list_checked_trim_extents(home_, request.get_range());
   }
   const uint32_t locked_count =
       std::min(request.block_count, count_blocks_in_record(home_.slice, request.key));

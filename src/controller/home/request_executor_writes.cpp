@@ -371,11 +371,12 @@ RequestExecutor::Outcome RequestExecutor::append_request(Request& request) {
   }
   const bool needs_space = !is_trim || is_allocating_trim(request, edges);
   // try_write has checked a write, and its coordinator a part.
-  if (is_trim && !request.is_part() &&
-      (needs_space || (reader_.may_inherit(request, request.first_block) &&
-                       is_rule_enabled("limit_clone_tombstones"))) &&
-      home_.space.requires_overwrite(1)) {
-    if (const auto outcome = check_overwrite(request)) return *outcome;
+  if (is_trim && !request.is_part()) {
+    const bool needs_check =
+        is_aligned ? !list_checked_trim_extents(home_, request.get_range()).empty()
+                   : (needs_space || reader_.may_inherit(request, request.first_block)) &&
+                         home_.space.requires_overwrite(1);
+    if (const auto outcome = needs_check ? check_overwrite(request) : std::nullopt) return *outcome;
   }
   if (needs_space) {
     if (const auto outcome = admit_write(request)) return *outcome;

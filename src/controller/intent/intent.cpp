@@ -242,7 +242,8 @@ bool Intent::take_step() {
     case Phase::kCheckingEdges:
       return run_parts(PartOperation::kCheckEdge, value_.length, Phase::kCheckingSpace);
     case Phase::kCheckingSpace:
-      return run_parts(PartOperation::kCheckSpace, value_.length, Phase::kStaging);
+      return run_parts(value_.is_trim != 0 ? PartOperation::kCheckTrim : PartOperation::kCheckSpace,
+                       value_.length, Phase::kStaging);
     case Phase::kStaging:
       return run_parts(PartOperation::kStage, value_.length, Phase::kAwaitingConfirmation);
     case Phase::kUndoingSpeculation:
@@ -302,7 +303,7 @@ bool Intent::store_payload() {
       return false;
     }
     // Since a cut, its overwrites allocate.
-    if (!space_.overwrite_extents.empty() &&
+    if (value_.is_trim == 0 && !space_.overwrite_extents.empty() &&
         has_cut_after(home_.shard.cache.get_cuts(id.volume_id), id.map_version) &&
         is_rule_enabled("repeat_intent_after_cut")) {
       record_probe("controller.intent_undone_at_cut");
@@ -348,7 +349,7 @@ bool Intent::run_parts(PartOperation operation, uint32_t length, Phase next_phas
   if (attempt_) {
     const ShardContext& context = home_.shard;
     // A write waits for pool space in its host, because its lock would block reads.
-    if (operation == PartOperation::kCheckSpace && attempt_->status == IoStatus::kRetry &&
+    if (phase_ == Phase::kCheckingSpace && attempt_->status == IoStatus::kRetry &&
         is_rule_enabled("return_deferred_intent")) {
       refuse_request(IoStatus::kRetry);
       return true;
@@ -405,7 +406,7 @@ bool Intent::run_parts(PartOperation operation, uint32_t length, Phase next_phas
     attempt_ = nullptr;
     later_attempts_.clear();
   }
-  while (operation == PartOperation::kCheckSpace && position_ < length &&
+  while (phase_ == Phase::kCheckingSpace && position_ < length &&
          !space_.overwrite_extents.contains((value_.offset + position_) / kExtentSize)) {
     const auto extent_offset = static_cast<uint32_t>((value_.offset + position_) % kExtentSize);
     position_ = std::min(position_ + kExtentSize - extent_offset, length);

@@ -97,6 +97,8 @@ enum class PartOperation : uint16_t {
   kReadStaged = 7,   // Reads the staged data of the IoRequest's blocks, up to the end of one lock.
   kCheckLock = 8,    // Fails with kDataLost unless the intent has locked every block of the range.
   kConfirmLock = 9,  // The intent's locks in the range are no longer tentative.
+  // Fails with kNoSpace if a clone's tombstones do not fit. Sent from cluster version 5 on.
+  kCheckTrim = 10,
 };
 
 // kPartRequest: an IoRequest, this, and then the IoRequest's payload. The answer is a kIoReply.

@@ -168,6 +168,37 @@ TEST_F(PoolPlacement, UsableBytesExcludeTheLargestDomainAlsoWhileItIsDown) {
   EXPECT_EQ(estimate_usable_bytes(*store.get_map()), usable_bytes);
 }
 
+TEST_F(PoolPlacement, UsableBytesOfTwoDomainsExcludeTheLargestMachine) {
+  for (const char* domain : {"a", "b"}) add_node(domain);
+  EXPECT_FALSE(reserves_rebuild_space(*store.get_map()));
+  for (const char* domain : {"a", "b"}) add_node(domain);
+  EXPECT_TRUE(reserves_rebuild_space(*store.get_map()));
+  EXPECT_NEAR(estimate_usable_bytes(*store.get_map()), 2 * kTebibyte * 0.93 * 33 / 35,
+              0.01 * kTebibyte);
+}
+
+TEST_F(PoolPlacement, OnlyAThirdReplacementIsCancelled) {
+  for (const char* domain : {"a", "b", "c", "d"}) add_node(domain);
+  ASSERT_TRUE(set_replica_count(3));
+  const auto get_base = [&] { return *store.get_map()->base_slices[0]; };
+  const auto get_report = [&] { return ReplicaReport{0, get_base().pool_epoch}; };
+  const auto cancel_last_replica = [&] {
+    return commit_transition(store, make_replacement_cancellation_transition(
+                                        get_base().pool_replicas.back().shard, {get_report()}));
+  };
+  EXPECT_FALSE(cancel_last_replica());
+  evict(get_base().pool_replicas[0].shard.node);
+  EXPECT_FALSE(cancel_last_replica());
+  ASSERT_TRUE(commit_transition(store, make_confirmation_transition({get_report()})));
+  EXPECT_TRUE(cancel_last_replica());
+  // The outdated replica stays.
+  EXPECT_EQ(get_base().pool_replicas.size(), 3);
+  EXPECT_EQ(count_active_replicas(get_base()), 2);
+  evict(get_base().pool_replicas[1].shard.node);
+  ASSERT_EQ(get_base().pool_replicas.back().state, ReplicaState::kSyncing);
+  EXPECT_FALSE(cancel_last_replica());
+}
+
 TEST_F(PoolPlacement, RebuildIsBlockedByTheSpaceThatTheSurvivorsLack) {
   for (const char* domain : {"a", "b", "c", "d"}) add_node(domain);
   plan_replicas();

@@ -56,7 +56,7 @@ bool IsolationMonitor::probe_controllers(Timestamp time) {
   return 2 * (answered_count + 1) > probed_count + 1;
 }
 
-void IsolationMonitor::set_isolated(bool is_isolated) {
+void IsolationMonitor::set_isolated(bool is_isolated) const {
   if (!context_.hooks.map_confirmation->set_isolated(is_isolated)) return;
   if (is_isolated) {
     spdlog::warn("neither etcd nor most controllers answer; disconnecting NBD and NVMe hosts");

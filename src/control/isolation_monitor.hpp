@@ -26,7 +26,7 @@ class IsolationMonitor {
 
   // Whether this controller and those that have answered since `time` are a majority.
   bool probe_controllers(Timestamp time);
-  void set_isolated(bool is_isolated);
+  void set_isolated(bool is_isolated) const;
 
   ControlContext& context_;
   PeerMonitor& monitor_;

@@ -53,6 +53,18 @@ void enforce_deletion_guards(ClusterConnection& connection, const VolumeDeletion
   throw GuardError(options, "{}to delete it anyway, add {}", causes, fmt::join(options, " and "));
 }
 
+// A deletion commits at once, and then waits for every slice's home.
+void apply_deletion(ClusterConnection& connection, const AdminRequest& request) {
+  const Result<AdminReply> reply = connection.send_request(request);
+  if (!reply && reply.error().code == ETIMEDOUT) {
+    throw CommandError(ETIMEDOUT,
+                       "{}. The volumes may be deleted already, but their old handles can work for "
+                       "as long as a slice is offline",
+                       reply.error().message);
+  }
+  require_success(reply);
+}
+
 void delete_under_seal(ClusterConnection& connection, const VolumeDeletion& deletion,
                        AdminRequest request, const std::vector<const Volume*>& volumes) {
   request.operation = AdminOperation::kSealVolumes;
@@ -73,7 +85,7 @@ void delete_under_seal(ClusterConnection& connection, const VolumeDeletion& dele
     enforce_deletion_guards(connection, deletion, sealed_volumes);
     warn_about_hosts(connection, volumes);
     request.operation = AdminOperation::kDeleteSealedVolumes;
-    connection.apply_change(request);
+    apply_deletion(connection, request);
   } catch (const CommandError&) {
     // If this fails too, the seal expires.
     request.operation = AdminOperation::kUnsealVolumes;
@@ -103,7 +115,7 @@ void delete_volumes(ClusterConnection& connection, const VolumeDeletion& deletio
   enforce_deletion_guards(connection, deletion, volumes);
   if (deletion.accept_data_loss && deletion.detaches) {
     warn_about_hosts(connection, volumes);
-    connection.apply_change(request);
+    apply_deletion(connection, request);
   } else {
     delete_under_seal(connection, deletion, request, volumes);
   }

@@ -1,4 +1,6 @@
 // What a controller's front ends learn about its map. All times are simulated.
+#include <gtest/gtest-spi.h>
+
 #include "unit/control/control_cluster.hpp"
 
 namespace symblock {
@@ -51,6 +53,19 @@ TEST_F(IsolationTest, EtcdSufficesWithoutOtherNodes) {
   for (const char* name : {"c2", "c3", "p1", "p2", "p3"}) kill_node(name);
   EXPECT_FALSE(wait_until([&] { return get_confirmation("c1").is_isolated(); }, 30s));
   EXPECT_TRUE(try_confirmation("c1"));
+}
+
+// Expected to fail: c1 and c2 see the same as if etcd and the other nodes were down.
+TEST_F(IsolationTest, MajorityThatIsEvictedByTheSideWithEtcdIsIsolated) {
+  for (const char* name : {"c1", "c2"}) {
+    for (const char* other : {"c3", "p1", "p2", "p3", simulation::MemoryDatabase::kHost}) {
+      network.block(name, other);
+      network.block(other, name);
+    }
+  }
+  ASSERT_TRUE(wait_until([&] { return !is_up("c1"); }));
+  const bool is_isolated = wait_until([&] { return get_confirmation("c1").is_isolated(); }, 30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_isolated), "is_isolated");
 }
 
 }  // namespace

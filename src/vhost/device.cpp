@@ -14,7 +14,7 @@
 namespace symblock::vhost {
 namespace {
 
-static_assert(sizeof(DiskIdentity) == 40, "compute_disk_tag hashes its bytes");
+static_assert(sizeof(DiskIdentity) == 40, "set_recovery_version hashes its bytes");
 
 constexpr uint64_t kTransportFeatures =
     make_feature(VIRTIO_F_VERSION_1) | make_feature(VIRTIO_RING_F_INDIRECT_DESC) |
@@ -151,10 +151,9 @@ Result<void> Device::set_memory_table(const Message& message) {
   return result;
 }
 
-// A saved guest keeps the result, so every release must compute the same one.
-uint32_t Device::compute_disk_tag() const {
-  const auto hash = XXH3_64bits_withSeed(&disk_, sizeof disk_, recovery_version_);
-  return std::max(static_cast<uint32_t>(hash), 1U);
+// A saved guest keeps the tag, so every release must compute the same one.
+void Device::set_recovery_version(MapVersion version) {
+  disk_tag_ = static_cast<uint32_t>(XXH3_64bits_withSeed(&disk_, sizeof disk_, version));
 }
 
 Result<DeviceQueue*> Device::get_queue(uint32_t index) {
@@ -229,7 +228,7 @@ Result<void> Device::start_queue(DeviceQueue& queue, uint32_t index) {
   queue.ring.emplace(memory_, queue.size, has_feature(VIRTIO_RING_F_EVENT_IDX), entries);
   has_ever_started_ = true;
   return queue.ring->map_rings(queue.addresses)
-      .and_then([&] { return queue.ring->recover_state(queue.base_index, compute_disk_tag()); })
+      .and_then([&] { return queue.ring->recover_state(queue.base_index, disk_tag_); })
       .map([&] {
         if (!needs_guest_to_start_) queue.ring->mark_requests_as_inherited();
         queue.notify_guest();  // An earlier server may have crashed just before an interrupt.
@@ -248,7 +247,7 @@ Result<bool> Device::stop_queue(const Message& message, bool is_volume_open) {
       if (!queue->ring->is_idle() || (is_volume_open && queue->ring->has_requests_before_stop())) {
         return false;
       }
-      queue->ring->finish_stop(compute_disk_tag());
+      queue->ring->finish_stop();
       queue->base_index = queue->ring->get_available_index();
       queue->ring.reset();
       queue->kick_watch.reset();

@@ -43,7 +43,8 @@ class Device {
   Result<bool> handle_message(Message& message, const AttachedVolume::Status& volume,
                               bool is_volume_open);
   // That of the volume when it was opened. A guest continues only with the one that it had.
-  void set_recovery_version(MapVersion version) { recovery_version_ = version; }
+  void set_recovery_version(MapVersion version);
+  [[nodiscard]] uint32_t get_disk_tag() const { return disk_tag_; }
   // Tells the front end if it may not know this size. Call it only while no message is expected.
   void announce_size(uint64_t volume_size);
 
@@ -63,7 +64,6 @@ class Device {
 
  private:
   [[nodiscard]] bool has_feature(int bit) const { return (features_ & make_feature(bit)) != 0; }
-  [[nodiscard]] uint32_t compute_disk_tag() const;
   Result<DeviceQueue*> get_queue(uint32_t index);
 
   // These handle the messages that have no reply of their own.
@@ -86,7 +86,7 @@ class Device {
   const MessageSocket& socket_;
   const DescriptorWatcher& watcher_;
   const Reactor::Task handle_kick_;
-  MapVersion recovery_version_ = 0;
+  uint32_t disk_tag_ = 0;
   uint64_t features_ = 0;
   uint64_t protocol_features_ = 0;
   GuestMemory memory_;

@@ -54,7 +54,8 @@ QueueExecutor::Step QueueExecutor::process_queues() {
     if (++first_queue_index_ == queues.size()) first_queue_index_ = 0;
   }
   for (DeviceQueue& queue : queues) {
-    if (queue.ring && queue.ring->publish_used_chains()) queue.notify_guest();
+    if (queue.ring && queue.ring->publish_used_chains(device_->get_disk_tag()))
+      queue.notify_guest();
   }
   return step;
 }

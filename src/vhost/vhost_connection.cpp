@@ -86,6 +86,7 @@ Result<void> VhostConnection::open_volume() {
     if (opener_.get_refusal().empty()) context_.defer_connection(*this);
     return {};
   }
+  transport_->device.set_recovery_version(opener_.get_recovery_version());
   executor_.emplace(context_.reactor, transport_->device, context_.cluster, *volume_,
                     !opener_.is_writable(), context_.pool, [this] { schedule(); });
   return probe_front_end();  // For the writer's first evidence.

@@ -21,9 +21,9 @@ constexpr size_t kRingFlagsOffset = 0;
 // QEMU's dirty log may be the only record of a published request's result. That log ends with the
 // connection, so a migration's destination that sees this flag may lack those results.
 constexpr uint16_t kLoggedResultsFlag = 1 << 15;
-// Set by a stop, which stores the disk's tag as the length of the next used element. That element
-// is free, or has a length that no block driver needs.
-constexpr uint16_t kDiskTagFlag = 1 << 14;
+// The element at the used index is free, or has a length that no block driver needs. That length is
+// the disk's tag, which migrates with the guest. No real length has this bit.
+constexpr uint32_t kDiskTagBit = 1U << 31;
 
 size_t get_length_offset(uint16_t used_index, uint16_t queue_size) {
   return get_used_entry_offset(used_index & (queue_size - 1)) + offsetof(vring_used_elem, len);
@@ -63,8 +63,8 @@ Result<void> Virtqueue::recover_state(uint16_t base_index, uint32_t disk_tag) {
   used_index_ = load_ring_field(used_ring_, kRingIndexOffset);
   available_index_ = base_index;
   const uint16_t flags = load_ring_field(used_ring_, kRingFlagsOffset);
-  if ((flags & kDiskTagFlag) != 0 && !is_known_ring() &&
-      load_value<uint32_t>(used_ring_ + get_length_offset(used_index_, size_)) != disk_tag) {
+  const auto length = load_value<uint32_t>(used_ring_ + get_length_offset(used_index_, size_));
+  if ((length & kDiskTagBit) != 0 && length != (disk_tag | kDiskTagBit) && !is_known_ring()) {
     return make_error(EIO,
                       "the guest was saved or migrated with another volume, or with this one "
                       "before its rollback, undeletion or accepted loss; restart the guest");
@@ -135,13 +135,10 @@ void Virtqueue::begin_stop() {
 }
 
 // QEMU reads the log after a stop, but only if it has sent one on this connection.
-void Virtqueue::finish_stop(uint32_t disk_tag) {
+void Virtqueue::finish_stop() {
   if (has_logged_results_ && memory_.is_awaiting_log()) return;
   if (load_ring_field(available_ring_, kRingIndexOffset) != used_index_) return;
-  const size_t tag_offset = get_length_offset(used_index_, size_);
-  store_value(used_ring_ + tag_offset, disk_tag);
-  log_used_write(tag_offset, sizeof disk_tag);
-  store_used_field(kRingFlagsOffset, VRING_USED_F_NO_NOTIFY | kDiskTagFlag);
+  store_used_field(kRingFlagsOffset, VRING_USED_F_NO_NOTIFY);
 }
 
 std::optional<uint16_t> Virtqueue::find_next_head() {
@@ -253,10 +250,16 @@ void Virtqueue::update_logged_results_flag() {
   store_used_field(kRingFlagsOffset, is_set ? kLoggedResultsFlag : 0);
 }
 
-bool Virtqueue::publish_used_chains() {
+bool Virtqueue::publish_used_chains(uint32_t disk_tag) {
   update_logged_results_flag();
   // After an error, a request's data or status may be missing.
-  if (used_heads_.empty() || memory_.has_error()) return false;
+  if (memory_.has_error()) return false;
+  if (!std::exchange(has_stored_tag_, true) || !used_heads_.empty()) {
+    const size_t offset = get_length_offset(used_index_ + used_heads_.size(), size_);
+    store_value(used_ring_ + offset, disk_tag | kDiskTagBit);
+    log_used_write(offset, sizeof disk_tag);
+  }
+  if (used_heads_.empty()) return false;
   const auto count = static_cast<uint16_t>(used_heads_.size());
   const uint16_t first_index = std::exchange(used_index_, used_index_ + count);
   store_used_field(kRingIndexOffset, used_index_);

@@ -36,15 +36,14 @@ class Virtqueue {
   // Finds the requests that an earlier connection has left unfinished. Without in-flight entries,
   // it continues at `base_index` of the available ring. Fails if they are another server's, or if
   // a migration has lost the results of finished ones, or if the guest comes from a front end that
-  // has stopped the ring with another `disk_tag`.
+  // has used the ring with another `disk_tag`.
   Result<void> recover_state(uint16_t base_index, uint32_t disk_tag);
   // The recovered and the available requests count as inherited until they are published.
   void mark_requests_as_inherited();
   // From the first call on, only the requests that are available by then remain to be taken.
   void begin_stop();
   // Lets a migration's destination continue, if the ring is empty. The last call.
-  // `disk_tag` is not 0.
-  void finish_stop(uint32_t disk_tag);
+  void finish_stop();
 
   // Call it as early as possible before read_next_chain.
   void prefetch_available_ring() const { __builtin_prefetch(available_ring_); }
@@ -55,8 +54,9 @@ class Virtqueue {
   void take_chain(uint16_t head);
   // Returns a taken request, which the guest sees only after publish_used_chains.
   void add_used_chain(uint16_t head, uint32_t written_size);
-  // Returns whether the guest needs an interrupt.
-  bool publish_used_chains();
+  // Returns whether the guest needs an interrupt. Call it only while the volume is open, also
+  // without a finished request: it stores the low 31 bits of `disk_tag` in the ring.
+  bool publish_used_chains(uint32_t disk_tag);
 
   [[nodiscard]] bool has_recovered_chains() const { return !recovered_heads_.empty(); }
   [[nodiscard]] bool has_inherited_requests() const { return inherited_heads_.any(); }
@@ -99,6 +99,7 @@ class Virtqueue {
   std::vector<uint16_t> recovered_heads_;  // Not taken yet.
   std::vector<uint16_t> used_heads_;       // Not published yet.
   std::bitset<kMaxQueueSize> inherited_heads_;
+  bool has_stored_tag_ = false;
   bool has_logged_results_ = false;  // As kLoggedResultsFlag in the used ring.
 };
 

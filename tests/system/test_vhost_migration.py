@@ -128,6 +128,22 @@ def test_saved_guest_continues_only_with_its_data(cluster, directory, change_vol
     assert read_first_block(cluster) == bytes(BLOCK_SIZE)
 
 
+@pytest.mark.parametrize("reconnects", [False, True])
+def test_guest_that_lost_its_agent_continues_only_with_its_data(cluster, directory, reconnects):
+    source = FrontEnd(directory, "disk").start_queue()
+    assert source.execute(vhost.WRITE, 0, NEW_BLOCK) == vhost.STATUS_OK
+    source.socket.close()
+    cluster.run_command("snapshot", "create", "disk@first")
+    cluster.run_command("volume", "rollback", "disk@first", "--accept-data-loss")
+    if reconnects:  # Its mark keeps the volume closed to it.
+        source.connect()
+        source.start_queue().stop_and_close()
+    cluster.run_command("volume", "detach", "disk")
+    with pytest.raises(ConnectionError):
+        migrate_guest(source, directory).start_queue()
+    wait_until(lambda: "was saved or migrated with" in read_log(cluster), "the refusal")
+
+
 def test_request_beyond_the_agents_size_waits_for_the_map(cluster, directory):
     guest = FrontEnd(directory, "disk").start_queue()
     guest.read(0, BLOCK_SIZE)

@@ -123,10 +123,14 @@ Result<void> check_request_order(const ClusterMap& map, const AdminEnvelope& env
         std::ranges::none_of(receipt.changed_keys, is_affected)) {
       continue;
     }
-    // Such a sender has not fetched the map, so the other command may have preceded its own.
-    const bool may_restart =
-        envelope.request.max_cluster_version >= kClusterVersion5 &&
-        get_operation_traits(envelope.request.operation).freshness == Freshness::kUnchecked;
+    const Freshness freshness = get_operation_traits(envelope.request.operation).freshness;
+    // A command with many names may not have concerned this one's, whose IDs are checked anyway.
+    const bool may_be_unrelated =
+        receipt.changed_keys.front() == effect.scope_key &&
+        (freshness == Freshness::kVolumeIds || freshness == Freshness::kNamedVolumeId);
+    // Without a fetch of the map, the other command may even have preceded this one.
+    const bool may_restart = envelope.request.max_cluster_version >= kClusterVersion5 &&
+                             (freshness == Freshness::kUnchecked || may_be_unrelated);
     return make_error(may_restart ? ERESTART : ESTALE,
                       "another command changed its subject in map version {}, after the request "
                       "was made in version {}; repeat the command if it still applies",

@@ -98,6 +98,15 @@ TEST_F(RequestOrderTest, LaterCommandWithManyNamesCoversEach) {
   EXPECT_EQ(store.get_map()->find_receipt(token - 1)->changed_keys.size(), 1U);
 }
 
+TEST_F(RequestOrderTest, SenderThatStillWaitsRepeatsARenameAfterACommandWithManyNames) {
+  AdminRequest creation{.operation = kCreateVolumes, .size = kBlockSize};
+  for (int index = 0; index < 17; ++index) creation.names.push_back(std::to_string(index));
+  AdminRequest rename = make_rename("live", "other");
+  rename.max_cluster_version = kMaxClusterVersion;
+  EXPECT_EQ(run_delayed_request(rename, {creation}), ERESTART);
+  EXPECT_EQ(run_delayed_request(rename, {rename, make_rename("other", "live")}), ESTALE);
+}
+
 TEST_F(RequestOrderTest, NoCommandUndoesALaterOne) {
   const AdminRequest creation{.operation = kCreateVolumes, .names = {"new"}, .size = kBlockSize};
   const AdminRequest deletion{.operation = kDeleteVolumes, .names = {"new"}};

@@ -12,6 +12,7 @@ continued after `volume create` had failed, and overwrote a volume in use. Every
 - Backups are named `VOLUME@NAME`, and are published with `ln`, which replaces nothing.
 - The script proves that its base file is the base snapshot's image. A name cannot do that, because `monday` returns every week. Comparing all data can, but costs a full read.
   So a snapshot's NBD export now has a description with its ID and time, which the script stores beside each backup. Only a base without a matching description is compared.
+- An independent model-run test passed that check with a wrong format and with a missing base. So the description counts only for qcow2, and the whole chain must open.
 - In every shell block of the manual, a command that destroys data or grants access is chained to the one before it. A test enforces that for all pages.
 - Tests run recipes as a terminal would, and still fail if any line fails.
 

@@ -90,6 +90,10 @@ def test_backups_and_restores_replace_nothing(cluster, run_script, scratch_direc
                  "tuesday thursday data@tuesday.qcow2"):
         run_script(f"./back-up data {base} qcow2", expected_status=1)
     run_script("./back-up data monday thursday data@monday.img raw", expected_status=1)
+    run_script("./back-up data wednesday thursday data@wednesday.qcow2 raw", expected_status=1)
+    run_script("mv data@monday.img moved && ./back-up data wednesday thursday "
+               "data@wednesday.qcow2 qcow2", expected_status=1)
+    run_script("mv moved data@monday.img")
     assert read_images() == images
     run_script("./back-up data wednesday thursday data@wednesday.qcow2 qcow2")
 

@@ -10,6 +10,7 @@ import struct
 import zlib
 from pathlib import Path
 
+import nbd
 import pytest
 
 from harness import wait_until
@@ -394,6 +395,21 @@ def test_dirty_data_survives_the_loss_of_an_unrelated_map_version(start_cluster)
     assert_contents(cluster, "disk", data)
 
 
+@pytest.mark.xfail(reason="a discarded version may have evicted the cache, so it is distrusted",
+                   strict=True, raises=nbd.Error)
+def test_the_loss_of_an_unrelated_map_version_needs_no_recovery(start_cluster):
+    cluster = start_cluster(controllers=2, destage_age=LONG_DESTAGE_AGE)
+    data = create_filled_volume(cluster, "disk")
+    with lose_map_versions(cluster):
+        cluster.run_command("balancer", "pause")
+        wait_for_saved_map(cluster, "controller-1")
+    cluster.run_command("etcd", "reseed", "--dir", cluster.directory, "--ignore-unreachable",
+                        "--accept-data-loss")
+    assert try_admit_controller(cluster, "controller-1")
+    cluster.start()
+    assert_contents(cluster, "disk", data)
+
+
 def test_a_cache_that_a_lost_map_version_evicted_replaces_no_later_write(start_cluster):
     cluster = start_cluster(controllers=2, destage_age=LONG_DESTAGE_AGE)
     create_filled_volume(cluster, "disk")
@@ -454,6 +470,25 @@ def test_reseed_succeeds_after_an_empty_node_has_started_first(cluster):
     shutil.rmtree(cluster.directory / "controller-1", ignore_errors=True)
     cluster.start()
     assert_contents(cluster, "disk", data)
+
+
+@pytest.mark.xfail(reason="a node without storage takes an empty etcd for a new cluster's",
+                   strict=True, raises=pytest.fail.Exception)
+def test_reseed_without_volumes_succeeds_after_an_empty_node_has_started_first(cluster):
+    wait_for_saved_map(cluster, "pool-1")
+    cluster.kill_nodes(*cluster.get_node_names())
+    for name in ("etcd-1", "controller-1"):
+        cluster.erase_storage(name)
+    shutil.rmtree(cluster.directory / "controller-1", ignore_errors=True)
+    for name in ("etcd-1", "controller-1"):
+        cluster.start_node(name)
+    wait_until(cluster.try_get_status, "a new history")
+    wait_for_saved_map(cluster, "controller-1")
+    cluster.kill_nodes("controller-1")
+    result = cluster.run_command("etcd", "reseed", "--dir", cluster.directory,
+                                 "--ignore-unreachable", "--accept-data-loss", expected_status=None)
+    if result.returncode != 0:
+        pytest.fail(result.stderr)
 
 
 def test_a_controller_with_only_its_cache_does_not_join_another_history(start_cluster):

@@ -1,1 +1,1 @@
-add_symblock_library(config symblock_io symblock_map symblock_security unistring)
+add_symblock_library(config symblock_io symblock_map symblock_security)

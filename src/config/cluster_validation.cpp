@@ -10,9 +10,9 @@
 #include "base/units.hpp"
 #include "block/storage_limits.hpp"
 #include "config/cluster_config.hpp"
-#include "config/name_folding.hpp"
 #include "io/endpoint_text.hpp"
 #include "map/map_check.hpp"
+#include "map/name_folding.hpp"
 
 namespace symblock {
 namespace {

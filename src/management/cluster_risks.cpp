@@ -297,13 +297,17 @@ RiskList find_risks(const ClusterStatus& status) {
   add_rollback_risks(*status.map, risks);
   add_schedule_risks(*status.map, risks);
   add_etcd_risks(status, risks);
-  for (const std::string& conflict : list_domain_conflicts(*status.map)) {
-    risks.add_risk(
-        Health::kDegraded,
-        fmt::format("One machine can have both copies of a block: {}. Give these nodes "
-                    "one failure_domain, and drain, restart and resume those that change.",
-                    conflict));
-  }
+  const auto add_conflicts = [&](std::string_view unit, const std::vector<std::string>& conflicts) {
+    for (const std::string& conflict : conflicts) {
+      risks.add_risk(
+          Health::kDegraded,
+          fmt::format("One {} can have both copies of a block: {}. Give these nodes "
+                      "one failure_domain, and drain, restart and resume those that change.",
+                      unit, conflict));
+    }
+  };
+  add_conflicts("machine", list_domain_conflicts(*status.map));
+  add_conflicts("failure domain", list_spelling_conflicts(*status.map));
   for (std::string& text : list_balance_risks(status)) risks.add_risk(Health::kOk, std::move(text));
   return risks;
 }

@@ -10,6 +10,7 @@
 #include <set>
 
 #include "map/cluster_map.hpp"
+#include "map/name_folding.hpp"
 #include "map/pool_replicas.hpp"
 
 namespace symblock {
@@ -88,6 +89,24 @@ std::vector<std::string> list_domain_conflicts(const ClusterMap& map) {
   return list_domain_conflicts(list_node_locations(map));
 }
 
+std::vector<std::string> list_spelling_conflicts(const ClusterMap& map) {
+  std::map<std::string, std::map<std::string, std::string>> first_nodes;  // By domain and spelling.
+  for (const auto& [id, node] : *map.nodes) {
+    first_nodes[fold_name(node.failure_domain)].try_emplace(node.failure_domain, node.name);
+  }
+  std::vector<std::string> conflicts;
+  for (const auto& [domain, spellings] : first_nodes) {
+    if (spellings.size() == 1) continue;
+    std::vector<std::string> parts;
+    parts.reserve(spellings.size());
+    for (const auto& [spelling, name] : spellings) {
+      parts.push_back(fmt::format("{} in {:?}", name, spelling));
+    }
+    conflicts.push_back(fmt::format("its name has several spellings ({})", fmt::join(parts, ", ")));
+  }
+  return conflicts;
+}
+
 std::vector<NodeLocation> list_node_locations(const ClusterMap& map) {
   std::vector<NodeLocation> locations;
   for (const auto& [id, node] : *map.nodes) locations.push_back(get_location(node));
@@ -145,6 +164,8 @@ Result<std::string> choose_failure_domain(const ClusterMap& map, const Node& nod
   const bool keeps_address =
       known != nullptr && is_same_address(known->control_endpoint.host, address);
   const bool keeps_domain = known != nullptr && known->failure_domain == node.failure_domain;
+  const bool is_respelled =
+      known != nullptr && fold_name(known->failure_domain) == fold_name(node.failure_domain);
   // The first node that changes to end its machine's conflict may introduce the common name.
   const bool is_in_conflict =
       keeps_address && !is_local_cluster(machines, true) &&
@@ -154,7 +175,7 @@ Result<std::string> choose_failure_domain(const ClusterMap& map, const Node& nod
 
   if (node.role == NodeRole::kPool && known != nullptr && known->storage_id == node.storage_id &&
       !keeps_domain) {
-    if ((keeps_address && is_machine_domain) || is_in_conflict) {
+    if ((keeps_address && is_machine_domain) || is_in_conflict || is_respelled) {
       return shares_slice_with_domain(map, known->id, node.failure_domain) ? known->failure_domain
                                                                            : node.failure_domain;
     }
@@ -164,7 +185,7 @@ Result<std::string> choose_failure_domain(const ClusterMap& map, const Node& nod
                       node.name, known->failure_domain, node.failure_domain);
   }
   if (is_local_cluster(machines, known != nullptr) || machine.size() == 1 || is_machine_domain ||
-      (keeps_address && keeps_domain) || is_in_conflict) {
+      (keeps_address && is_respelled) || is_in_conflict) {
     return node.failure_domain;
   }
   return make_error(EINVAL,

@@ -27,6 +27,8 @@ bool is_same_address(const std::string& first, const std::string& second);
 // Returns a text for each address whose nodes are in several failure domains, with their names.
 std::vector<std::string> list_domain_conflicts(const std::vector<NodeLocation>& locations);
 std::vector<std::string> list_domain_conflicts(const ClusterMap& map);
+// Returns a text for each failure domain that has several spellings, as 0.4.0 has admitted them.
+std::vector<std::string> list_spelling_conflicts(const ClusterMap& map);
 
 std::vector<NodeLocation> list_node_locations(const ClusterMap& map);
 bool is_local_cluster(const std::vector<NodeLocation>& locations);

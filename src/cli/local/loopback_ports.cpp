@@ -34,8 +34,11 @@ PortRange get_allocatable_range() {
 }  // namespace
 
 uint16_t allocate_ports(uint32_t count) {
+  std::error_code error;
+  const std::filesystem::path temporary_directory = std::filesystem::temp_directory_path(error);
+  if (error) throw CommandError(error.value(), "cannot use $TMPDIR or /tmp: {}", error.message());
   const std::filesystem::path cursor_path =
-      std::filesystem::temp_directory_path() / fmt::format("symblock-next-port-{}", geteuid());
+      temporary_directory / fmt::format("symblock-next-port-{}", geteuid());
   const FileDescriptor cursor = acquire_lock_file(cursor_path);
   const auto [first_port, end_port] = get_allocatable_range();
   const uint32_t range_size = end_port - first_port;

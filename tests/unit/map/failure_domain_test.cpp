@@ -14,6 +14,22 @@ int change_domain(MapBuilder& builder, const std::string& name, const std::strin
   return builder.admit(node);
 }
 
+TEST(FailureDomainTest, SecondSpellingIsReportedUntilItsNodeChanges) {
+  MapBuilder builder;
+  builder.admit_cluster(3);
+  EXPECT_TRUE(list_spelling_conflicts(builder.get_map()).empty());
+  const std::string domain = builder.get_node("p1").failure_domain;
+  builder.commit([&](MapEditor& editor) {
+    Node node = builder.get_node("p2");
+    node.failure_domain = domain + "\u00a0";
+    editor.put_node(node);
+  });
+  ASSERT_EQ(list_spelling_conflicts(builder.get_map()).size(), 1);
+  EXPECT_EQ(change_domain(builder, "p2", "rack-2"), EINVAL);
+  EXPECT_EQ(change_domain(builder, "p2", domain), 0);
+  EXPECT_TRUE(list_spelling_conflicts(builder.get_map()).empty());
+}
+
 TEST(FailureDomainTest, ConflictOfAMachineEndsWithANewName) {
   for (const auto& [first, second] : {std::pair("c1", "p1"), std::pair("p1", "c1")}) {
     MapBuilder builder;

@@ -1,4 +1,4 @@
-#include "config/name_folding.hpp"
+#include "map/name_folding.hpp"
 
 #include <absl/strings/ascii.h>
 #include <unicase.h>

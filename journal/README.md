@@ -62,6 +62,8 @@ of its time. [The manual](../docs/README.md) describes the current one.
 - [Destage on flush, or a journal](flush-journal.md)
 - [Flush, FUA and the order of commits](flush.md)
 - [A slow flush through a forwarder never completed](slow-forwarded-flush.md)
+- [A slow pool let dirty data exceed the destage age](admission-by-pool-rate.md)
+- [Commits starved once flushes exceeded the disks' rate](commits-behind-flushes.md)
 
 ## NBD and other block protocols
 
@@ -92,6 +94,14 @@ of its time. [The manual](../docs/README.md) describes the current one.
 - [vhost-user-blk in the agent](vhost-user.md)
 - [A half-open connection blocked the reconnection by an old name](old-name-of-half-open-connection.md)
 - [Two NBD histories that no server can decide](undecidable-nbd-histories.md)
+- [An agent's restart during a migration corrupted the guest](dirty-log-after-reconnection.md)
+- [A running guest continued on another cluster's volume](guest-on-recreated-cluster.md)
+- [An abandoned NBD write replaced a later, flushed one](nbd-order-through-the-map.md)
+- [A pinned name opened another cluster's volume](pinned-name-of-another-cluster.md)
+- [A restart of the agents refused clients at half of the attachment limit](reconnection-in-a-full-table.md)
+- [A saved or migrated guest missed a loss, a rollback or another volume](saved-guest-identity.md)
+- [A superseded connection's writes were still acknowledged](superseded-connection-still-wrote.md)
+- [A migration's destination could never write](superseded-migration-destination.md)
 
 ## Clients and the network
 
@@ -148,6 +158,7 @@ of its time. [The manual](../docs/README.md) describes the current one.
 - [Detecting slow nodes](slow-nodes.md)
 - [Two slow nodes hid each other](two-slow-nodes.md)
 - [A duplicate replaced a healthy node](unreachable-predecessor.md)
+- [A controller that was cut off kept its hosts, and answered from its old map](isolated-controller.md)
 
 ## Takeovers, placement and balancing
 
@@ -188,6 +199,8 @@ of its time. [The manual](../docs/README.md) describes the current one.
 - [A pool node aborted while no controller was up](reports-without-a-planner.md)
 - [A reseed that ignored added nodes](reseed-of-added-nodes.md)
 - [A stall in the removal of the map's log](stalled-log-removal.md)
+- [A reseed cost intact dirty data, or failed beside an empty history](caches-after-a-reseed.md)
+- [A reseed reused versions, IDs and keys](reseed-reused-identifiers.md)
 
 ## Pool storage and replicas
 
@@ -236,6 +249,9 @@ of its time. [The manual](../docs/README.md) describes the current one.
 - [Balancing filled a new disk](uneven-replica-sizes.md)
 - [usable_bytes ignored index pages](usable-bytes.md)
 - [A write-through write hangs when all pool file systems fill together](write-through-on-full-file-systems.md)
+- [A full third replica stopped writes, and two domains overstated `usable_bytes`](full-third-replica.md)
+- [Sparse data had no limit on its memory](sparse-index-memory.md)
+- [Trims between snapshots filled the log with index pages](trim-index-space.md)
 
 ## Damage, rollbacks and losses
 
@@ -262,6 +278,15 @@ of its time. [The manual](../docs/README.md) describes the current one.
 - [Rollbacks and damaged memory that no server can detect](undecidable-histories.md)
 - [One unreadable sector failed its neighbors](unreadable-sector-spreads.md)
 - [A zeroed tag made a dirty block vanish](zeroed-cache-tags.md)
+- [A node that was given up kept serving the hosts on its side](dropped-witnesses.md)
+- [A pool slot returned another block with the same checksum](equal-checksums-in-pool.md)
+- [Blocks with equal checksums could replace each other in a frame or a cache image](equal-checksums-in-transit.md)
+- [Replication ignored the pool losses of a clone's ancestors](losses-of-a-clones-ancestors.md)
+- [A damaged last block of less than 4 KiB could never be replaced](partial-last-block.md)
+- [A rollback destroyed a readable volume, and could not finish](rollback-to-an-unreadable-snapshot.md)
+- [The correction of a cached block's checksum accepted damaged blocks](second-checksum-copy.md)
+- [One damaged word in a packet lost a write or closed a queue](uncovered-frame-bytes.md)
+- [Rollbacks and failovers that could not finish](unfinished-rollbacks.md)
 
 ## Shutdown
 
@@ -287,6 +312,7 @@ of its time. [The manual](../docs/README.md) describes the current one.
 - [One waiting write stopped every fence and every starting agent](fence-scope.md)
 - [`cluster rekey` missed nodes behind a firewall](rekey-behind-a-firewall.md)
 - [A revoked write used a later grant](writes-across-grants.md)
+- [Old handles worked after the commands that invalidate them](old-handles.md)
 
 ## Commands and monitoring
 
@@ -309,6 +335,14 @@ of its time. [The manual](../docs/README.md) describes the current one.
 - [No critical alert when all nodes were down](total-outage-alert.md)
 - [Health stayed ok while reads of a damaged cached block failed](uncounted-failed-reads.md)
 - [`volume list` aborted a controller](volume-list-abort.md)
+- [Three protections ended early](early-end-of-protection.md)
+- [A delayed command undid a later one](order-of-delayed-commands.md)
+- [Four ways in which a replica or a rollback protected less than promised](replica-protection.md)
+- [A command hit another object with the same name](reused-names.md)
+- [A new volume took a lost volume's replica](reused-volume-origin.md)
+- [Replication that stopped, or needed an option without a cause](stopped-replication.md)
+- [The switch of a failback overwrote a volume that was still in service](switch-overwrites-a-live-volume.md)
+- [The manual's recipes destroyed backups and volumes](unsafe-recipes.md)
 
 ## Deployment, formats and upgrades
 
@@ -322,6 +356,8 @@ of its time. [The manual](../docs/README.md) describes the current one.
 - [Protocol versions and the upgrade from 0.1.0](protocol-versions.md)
 - [A refused node that had converted its files](release-probe.md)
 - [A write that 0.2.0 left unfinished replaced a newer one](writes-of-an-earlier-release.md)
+- [`up` refused existing clusters, and needed `/tmp`](absent-flag-stored-false.md)
+- [Two spellings of a failure domain, and `1M`](name-spellings.md)
 
 ## Performance
 

@@ -34,4 +34,10 @@ In the simulator, 60 volumes demand twice the rate of three disks of 6 MiB/s. On
 
 While the pool is saturated, small windows make smaller groups: the simulated disks stored about 14% less. Writes of flushing volumes wait instead of their flushes.
 
+## Result
+
+In the original test, the one-block volume now makes 22 commits per second, with a median of 41 ms and at most 0.3 s. The other volumes get 90% of their writes.
+Their flushes have a median of 0.26 s, but the longest takes 3.6 s, against a target of 2 s: `SlowPool.FinishesEachFlushWithin2SecondsAtTwiceItsRate` is an expected failure.
+The test offers writes at a fixed rate, so its excess queues up, and single writes wait for 11 to 17 s. A snapshot is still starved by large writes to its volume.
+
 **Test.** `SlowPool.StarvesNoCommitWhileFlushesExceedItsRate`, with a control for each cause.

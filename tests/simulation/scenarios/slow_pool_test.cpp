@@ -3,7 +3,7 @@
 
 #include <algorithm>
 
-#include "simulation/scenarios/scenario.hpp"
+#include "simulation/scenarios/expected_failure.hpp"
 
 namespace symblock::simulation {
 namespace {
@@ -190,7 +190,7 @@ struct PeriodicFlusher {
 };
 
 // The flushes demand twice the disks' rate.
-void run_flush_overload(Scenario& scenario) {
+void run_flush_overload(Duration max_flush_duration, Scenario& scenario) {
   constexpr size_t kVolumeCount = 60;
   constexpr Duration kWarmUpDuration = 6s;
   constexpr Duration kMeasuredDuration = 4s;
@@ -237,7 +237,7 @@ void run_flush_overload(Scenario& scenario) {
   }
   const uint64_t size = sum_shard_counter(scenario, &ShardMetrics::destaged_bytes) - initial_size;
   Scenario::require(commit_count * 100ms >= kMeasuredDuration, "a commit per 100 ms");
-  Scenario::require(longest_flush < 4s, "flushes within 4 s");
+  Scenario::require(longest_flush < max_flush_duration, "shorter flushes");
   // Two thirds of what three disks can store in two replicas.
   Scenario::require(size > 6 * kMebibyte * (kMeasuredDuration / 1s), "that the disks stay busy");
 }
@@ -245,13 +245,20 @@ void run_flush_overload(Scenario& scenario) {
 TEST(SlowPool, StarvesNoCommitWhileFlushesExceedItsRate) {
   ClusterOptions options = make_slow_pool_options();
   options.controller.max_dirty_age = 30s;
-  EXPECT_EQ(run_script(run_flush_overload, options, 1), "");
-  EXPECT_EQ(run_script(run_flush_overload, options, 1, "size_flush_window"),
+  const auto script = std::bind_front(run_flush_overload, 4s);
+  EXPECT_EQ(run_script(script, options, 1), "");
+  EXPECT_EQ(run_script(script, options, 1, "size_flush_window"),
             "script: expected a commit per 100 ms");
-  EXPECT_EQ(run_script(run_flush_overload, options, 1, "pace_flushing_volumes"),
+  EXPECT_EQ(run_script(script, options, 1, "pace_flushing_volumes"),
             "script: expected a commit per 100 ms");
-  EXPECT_EQ(run_script(run_flush_overload, options, 1, "client.flush_overtakes"),
-            "script: expected flushes within 4 s");
+  EXPECT_EQ(run_script(script, options, 1, "client.flush_overtakes"),
+            "script: expected shorter flushes");
+}
+
+TEST(SlowPool, FinishesEachFlushWithin2SecondsAtTwiceItsRate) {
+  ClusterOptions options = make_slow_pool_options();
+  options.controller.max_dirty_age = 30s;
+  expect_known_failure("shorter flushes", std::bind_front(run_flush_overload, 2s), options);
 }
 
 }  // namespace

@@ -72,6 +72,35 @@ TEST(PoolAdmission, TrimsAcrossSlicesAreRefusedInTime) {
   check_clone_trims("check_trim_parts", 8, 1);
 }
 
+// The survivors of three nodes cannot hold the whole index.
+TEST(PoolAdmission, RebuildStopsCopyingTombstonesThatDoNotFit) {
+  ClusterOptions options = make_admission_options();
+  options.pool_count = 3;
+  options.control.base_slice_count = 64;
+  const auto script = [](Scenario& scenario) {
+    SimulatedNode& failed_node = scenario.get_replica(0);
+    const uint64_t extent_count =
+        failed_node.get_metrics().front().capacity_bytes / kBlockSize / 10;
+    scenario.volume = scenario.create_clone(scenario.create_snapshot(scenario.volume));
+    scenario.prepare_volume();
+    trim_extents(scenario, extent_count, 1, extent_count);
+    scenario.create_snapshot(scenario.volume);
+    Scenario::require(trim_extents(scenario, extent_count, 1, extent_count), "space for the trims");
+    failed_node.kill();
+    scenario.run_for(40 * kFailureTimeout);
+    for (const SimulatedNode& node : scenario.get_nodes()) {
+      if (node.is_controller() || !node.is_running()) continue;
+      const ShardMetrics& metrics = node.get_metrics().front();
+      if (metrics.used_bytes > metrics.capacity_bytes * 105 / 100) {
+        throw SimulationFailure("the rebuild has overfilled a shard");
+      }
+    }
+  };
+  EXPECT_EQ(run_script(script, options, 1), "");
+  EXPECT_EQ(run_script(script, options, 1, "pool.admit_copied_tombstones"),
+            "the rebuild has overfilled a shard");
+}
+
 constexpr uint64_t kBlocksPerWrite = 16;
 
 // Four machines have three replicas.

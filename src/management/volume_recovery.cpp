@@ -13,6 +13,7 @@
 #include "map/interim_homes.hpp"
 #include "map/map_health.hpp"
 #include "map/pool_replicas.hpp"
+#include "map/snapshot_table.hpp"
 
 namespace symblock {
 namespace {
@@ -78,7 +79,10 @@ Json describe_affected_volumes(const ClusterMap& map, const RecoveryOptions& opt
 void report_inherited_losses(ClusterConnection& connection, const ClusterMap& map,
                              const RecoveryOptions& options) {
   const auto precedes_loss = [&map](const Ancestor& ancestor) {
-    return ancestor.cut.cut_version <= map.newest_losses.pool;
+    return ancestor.cut.cut_version <= map.newest_losses.pool &&
+           std::ranges::any_of(map.base_slices, [&](const auto& base) {
+             return is_snapshot_range_lost(*base, ancestor.cut.cut_version);
+           });
   };
   std::vector<std::string> names;
   for (const Volume* volume : select_volumes(map, options)) {

@@ -11,6 +11,7 @@
 #include "map/replica_planner.hpp"
 #include "map/replica_verification.hpp"
 #include "map/slice_transitions.hpp"
+#include "map/snapshot_table.hpp"
 #include "map/witnesses.hpp"
 
 namespace symblock {
@@ -35,18 +36,49 @@ void add_missing_replicas(MapEditor& editor, const std::vector<size_t>& base_ind
   for (const size_t index : base_indexes) planner.add_missing_replicas(index);
 }
 
-void record_destroyed_replica(MapEditor& editor, size_t base_index, NodeId node) {
+// Returns the PoolReplica::durable_cut_limit of a replica that is in sync until this version.
+MapVersion get_retained_cut_limit(const ClusterMap& map) {
+  return map.settings.cluster_version >= kClusterVersion5 ? get_durable_cut_limit(map) : 0;
+}
+
+// Returns the version below which the snapshots are unchanged by a merge of all replicas other than
+// that of `dropped_node`. The oldest one decides, because it may have an interrupted write that a
+// later snapshot has shown as absent. An old copy of a disk may have one of any age.
+MapVersion get_surviving_cut_limit(const BaseSlice& base, NodeId dropped_node = 0) {
+  std::optional<MapVersion> limit;
+  for (const PoolReplica& replica : base.pool_replicas) {
+    if (replica.shard.node == dropped_node) continue;
+    if (replica.is_rolled_back) return 0;
+    if (is_partial(replica)) continue;
+    limit = std::min(limit.value_or(replica.durable_cut_limit), replica.durable_cut_limit);
+  }
+  return limit.value_or(0);
+}
+
+// Call it before pool_loss_version changes.
+void limit_intact_cuts(BaseSlice& base, MapVersion limit) {
+  base.intact_cuts.push_back({base.pool_loss_version + 1, limit});
+  for (CutRange& range : base.intact_cuts) range.limit = std::min(range.limit, limit);
+  std::erase_if(base.intact_cuts, [](CutRange range) { return range.first >= range.limit; });
+}
+
+void record_destroyed_replica(MapEditor& editor, size_t base_index, NodeId node,
+                              MapVersion intact_cut_limit) {
   BaseSlice& base = editor.edit_pool_placement(base_index);
   // The other replicas may have the same blocks, which their merge shows.
   const bool is_loss_undecided = base.sole_replica_digest && base.pool_replicas.size() > 1 &&
                                  is_complete(get_node_replica(base, node));
-  if (is_data_lost_without(base, node) && !is_loss_undecided) declare_pool_loss(editor, base_index);
+  if (is_data_lost_without(base, node) && !is_loss_undecided) {
+    declare_pool_loss(editor, base_index, intact_cut_limit);
+  }
   base.destroyed_replica_count = count_destroyed_replicas_with(base, node);
 }
 
 void drop_destroyed_replica(MapEditor& editor, size_t base_index, NodeId node,
                             bool may_still_serve) {
-  record_destroyed_replica(editor, base_index, node);
+  record_destroyed_replica(
+      editor, base_index, node,
+      get_surviving_cut_limit(*editor.get_map().base_slices[base_index], node));
   BaseSlice& base = editor.edit_pool_placement(base_index);
   base.has_dropped_witness |= may_still_serve && is_trusted(get_node_replica(base, node)) &&
                               editor.get_map().settings.cluster_version >= kClusterVersion5;
@@ -78,7 +110,9 @@ void check_sole_replica_digest(MapEditor& editor, size_t base_index, const PoolR
     return;
   }
   base.sole_replica_digest.reset();
-  if (is_merging && !replica.was_last_in_sync) declare_pool_loss(editor, base_index);
+  if (is_merging && !replica.was_last_in_sync) {
+    declare_pool_loss(editor, base_index, get_surviving_cut_limit(base));
+  }
   // It now has exactly what a home may have loaded, and no third replica can add to that in a
   // merge.
   if (!is_merging && base.pool_replicas.size() == kMinPoolReplicaCount &&
@@ -108,14 +142,19 @@ void set_replica_state(const ClusterMap& map, BaseSlice& base, ShardId shard, Re
   for (PoolReplica& replica : base.pool_replicas) {
     replica.was_last_in_sync = false;
     if (replica.shard == shard) {
-      replica = {.shard = shard,
-                 .state = state,
-                 .since_epoch = replica.since_epoch,
-                 .retained_epoch = state == ReplicaState::kInSync || is_partial(replica)
-                                       ? 0
-                                       : replica.retained_epoch};
+      replica = {
+          .shard = shard,
+          .state = state,
+          .since_epoch = replica.since_epoch,
+          .retained_epoch =
+              state == ReplicaState::kInSync || is_partial(replica) ? 0 : replica.retained_epoch,
+          .durable_cut_limit = state == ReplicaState::kInSync ? 0 : replica.durable_cut_limit};
     } else if (is_active(replica) && map.find_node(replica.shard.node)->failure_domain == domain) {
-      retain_replica(replica, map.version);  // After a merge, or a move within the domain.
+      // After a merge, or a move within the domain.
+      if (replica.state == ReplicaState::kInSync) {
+        replica.durable_cut_limit = get_retained_cut_limit(map);
+      }
+      retain_replica(replica, map.version);
     }
   }
 }
@@ -131,7 +170,8 @@ void drop_surplus_replicas(MapEditor& editor, BaseSlice& base) {
   std::erase_if(base.pool_replicas, make_node_predicate(source.node));
 }
 
-void evict_replica(MapEditor& editor, size_t index, NodeId node) {
+// `cut_limit` is the result of get_retained_cut_limit.
+void evict_replica(MapEditor& editor, size_t index, NodeId node, MapVersion cut_limit) {
   const MapVersion version = editor.get_map().version;
   BaseSlice& base = editor.edit_pool_placement(index);
   const auto replica = std::ranges::find_if(base.pool_replicas, make_node_predicate(node));
@@ -146,6 +186,7 @@ void evict_replica(MapEditor& editor, size_t index, NodeId node) {
     base.sole_replica_digest.reset();
   }
   replica->was_last_in_sync = is_complete(*replica) && in_sync_count == 1;
+  if (replica->state == ReplicaState::kInSync) replica->durable_cut_limit = cut_limit;
   retain_replica(*replica, version);
   if (replica->since_epoch == version ||
       (!replica->was_last_in_sync && !is_rule_enabled("pool.retain_replica"))) {
@@ -182,13 +223,15 @@ void evict_pool_replicas(MapEditor& editor, NodeId node) {
 }
 
 void evict_pool_replicas(MapEditor& editor, NodeId node, const std::vector<size_t>& indexes) {
-  for (const size_t index : indexes) evict_replica(editor, index, node);
+  const MapVersion cut_limit = get_retained_cut_limit(editor.get_map());
+  for (const size_t index : indexes) evict_replica(editor, index, node, cut_limit);
   add_missing_replicas(editor, indexes);
 }
 
 void retain_pool_replicas(MapEditor& editor, NodeId node) {
+  const MapVersion cut_limit = get_retained_cut_limit(editor.get_map());
   for (const size_t index : list_base_indexes(editor.get_map(), node)) {
-    evict_replica(editor, index, node);
+    evict_replica(editor, index, node, cut_limit);
   }
 }
 
@@ -205,9 +248,13 @@ void admit_pool_replicas(MapEditor& editor, NodeId node, bool is_storage_new,
 
 // A home and its mirror disagree on which blocks are clean, and so on which ones survive the loss.
 // Each home therefore gets a new mirror.
-void declare_pool_loss(MapEditor& editor, size_t base_index) {
+void declare_pool_loss(MapEditor& editor, size_t base_index, MapVersion intact_cut_limit) {
   record_probe("pool.data_lost");
   BaseSlice& base = editor.edit_pool_placement(base_index);
+  // A source of the last merge may be an old copy, which nothing can show from here on.
+  const bool is_verified = base.merge_sources.empty();
+  limit_intact_cuts(
+      base, is_verified && is_rule_enabled("pool.keep_intact_snapshots") ? intact_cut_limit : 0);
   base.pool_loss_version = editor.get_map().version;
   base.sole_replica_digest.reset();
   base.merge_sources.clear();
@@ -229,7 +276,7 @@ void distrust_pool_replica(MapEditor& editor, size_t base_index, ShardId shard) 
   if (listed == nullptr || listed->is_rolled_back) return;
   SYMBLOCK_CHECK(!is_active(*listed));
   record_probe("pool.replica_rolled_back");
-  record_destroyed_replica(editor, base_index, shard.node);
+  record_destroyed_replica(editor, base_index, shard.node, /*intact_cut_limit=*/0);
   PoolReplica& replica = edit_pool_replica(editor, base_index, shard);
   replica.was_last_in_sync = false;
   replica.is_rolled_back = true;
@@ -256,7 +303,7 @@ Transition make_distrust_transition(ShardId shard, uint32_t base_index, MapVersi
   const auto apply_report = [shard](MapEditor& editor, const ReplicaReport& report) {
     const ClusterMap& map = editor.get_map();
     if (!can_distrust_replica(map, *map.base_slices[report.base_index], shard)) return;
-    evict_replica(editor, report.base_index, shard.node);
+    evict_replica(editor, report.base_index, shard.node, get_retained_cut_limit(map));
     distrust_pool_replica(editor, report.base_index, shard);
     add_missing_replicas(editor, {report.base_index});
   };
@@ -450,6 +497,21 @@ Transition make_sole_replica_transition(const ReplicaReport& report) {
   };
 }
 
+bool can_renew_digest(const BaseSlice& base, ShardId shard) {
+  if (!base.sole_replica_digest || count_active_replicas(base) != 1) return false;
+  const PoolReplica* replica = find_pool_replica(base, shard);
+  return replica != nullptr && replica->state == ReplicaState::kInSync &&
+         is_rule_enabled("pool.renew_digest");
+}
+
+Transition make_renewed_digest_transition(std::vector<ReplicaReport> sole_replicas) {
+  return make_replica_transition(
+      std::move(sole_replicas), [](MapEditor& editor, const ReplicaReport& report) {
+        record_probe("pool.digest_renewed");
+        editor.edit_pool_placement(report.base_index).sole_replica_digest = report.digest;
+      });
+}
+
 bool needs_digest_check_at_load(const BaseSlice& base) {
   return base.sole_replica_digest && base.loads_without_replacement;
 }
@@ -505,13 +567,13 @@ bool can_cancel_replacement(const ClusterMap& map, const BaseSlice& base, ShardI
 
 Transition make_replacement_cancellation_transition(ShardId shard,
                                                     std::vector<ReplicaReport> replicas) {
-  return make_replica_transition(
-      std::move(replicas), [shard](MapEditor& editor, const ReplicaReport& report) {
-        const ClusterMap& map = editor.get_map();
-        if (!can_cancel_replacement(map, *map.base_slices[report.base_index], shard)) return;
-        record_probe("pool.full_replacement_dropped");
-        evict_replica(editor, report.base_index, shard.node);
-      });
+  return make_replica_transition(std::move(replicas), [shard](MapEditor& editor,
+                                                              const ReplicaReport& report) {
+    const ClusterMap& map = editor.get_map();
+    if (!can_cancel_replacement(map, *map.base_slices[report.base_index], shard)) return;
+    record_probe("pool.full_replacement_dropped");
+    evict_replica(editor, report.base_index, shard.node, get_retained_cut_limit(editor.get_map()));
+  });
 }
 
 Transition make_pool_loss_transition(RoutingKey key, MapVersion epoch, uint64_t write_map_version) {
@@ -521,7 +583,9 @@ Transition make_pool_loss_transition(RoutingKey key, MapVersion epoch, uint64_t 
         map.get_base_slice(key).pool_loss_version > write_map_version) {
       return make_error(ESTALE, "the slice of key {:016x} has changed since epoch {}", key, epoch);
     }
-    declare_pool_loss(editor, map.get_base_index(key));
+    // The replicas are intact, and only that write is incomplete.
+    declare_pool_loss(editor, map.get_base_index(key),
+                      std::min<uint64_t>(write_map_version, get_retained_cut_limit(map)));
     return {};
   };
 }
@@ -539,7 +603,7 @@ Transition make_caught_up_transition(ShardId shard, std::vector<ReplicaReport> r
     if (needs_digest_before_merge(base)) {
       if (std::exchange(base.sole_replica_digest, std::nullopt) != report.digest &&
           is_rule_enabled("pool.compare_sole_replica")) {
-        declare_pool_loss(editor, report.base_index);
+        declare_pool_loss(editor, report.base_index, get_surviving_cut_limit(base));
       }
       return;
     }

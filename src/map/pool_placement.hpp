@@ -29,7 +29,8 @@ void distrust_pool_replicas(MapEditor& editor, ShardId shard);
 void distrust_pool_replica(MapEditor& editor, size_t base_index, ShardId shard);
 
 // Makes requests for the base slice fail until an operator accepts the loss.
-void declare_pool_loss(MapEditor& editor, size_t base_index);
+// The snapshots with a cut_version below `intact_cut_limit` are not affected.
+void declare_pool_loss(MapEditor& editor, size_t base_index, MapVersion intact_cut_limit = 0);
 
 // Returns the replica on `shard`, which must be listed, and raises the pool epoch.
 PoolReplica& edit_pool_replica(MapEditor& editor, size_t base_index, ShardId shard);
@@ -84,6 +85,9 @@ bool needs_sole_replica_mark(const BaseSlice& base);
 // Fails while a second replica is catching up, which the home then waits for. A replacement that
 // has no space proposes it too, without a digest.
 Transition make_sole_replica_transition(const ReplicaReport& report);
+// A purge changes the digest of every replica, so one that is alone then records its own again.
+bool can_renew_digest(const BaseSlice& base, ShardId shard);
+Transition make_renewed_digest_transition(std::vector<ReplicaReport> sole_replicas);
 // After such a replacement's mark, a home loads only while the sole replica has the map's digest.
 bool needs_digest_check_at_load(const BaseSlice& base);
 // The sole replica has another digest. The first one is recorded, and a later one voids it.

@@ -104,8 +104,18 @@ struct PoolReplica {
   std::optional<UnverifiedDisk> unverified{};  // Only if it is retained.
   // Retained, and two others have since served in sync without it. It only shortens a catch-up.
   bool is_outdated = false;
+  // Unless it is in sync: it has all blocks of the snapshots with a lower cut_version.
+  MapVersion durable_cut_limit = 0;
 
   friend bool operator==(const PoolReplica&, const PoolReplica&) = default;
+};
+
+// The cut versions from `first` to below `limit`.
+struct CutRange {
+  MapVersion first = 0;
+  MapVersion limit = 0;
+
+  friend bool operator==(const CutRange&, const CutRange&) = default;
 };
 
 struct BaseSlice {
@@ -137,6 +147,8 @@ struct BaseSlice {
   bool has_three_complete_replicas = false;
   // A replica in destroyed_replica_count may still run and confirm requests (map/witnesses.hpp).
   bool has_dropped_witness = false;
+  // The cuts up to pool_loss_version whose snapshots have survived every loss. Ascending.
+  std::vector<CutRange> intact_cuts{};
 };
 
 // Whether `predicate` holds for the home, the mirror, the syncing copy or a retained copy.

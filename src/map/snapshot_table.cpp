@@ -79,6 +79,21 @@ bool is_snapshot_durable(const ClusterMap& map, VolumeId volume_id, MapVersion c
                             cut->close_version <= map.find_volume(volume_id)->durable_version);
 }
 
+MapVersion get_durable_cut_limit(const ClusterMap& map) {
+  MapVersion limit = map.version;
+  for (const Snapshot& snapshot : std::views::values(*map.snapshots)) {
+    const auto is_durable = [&](VolumeId id) {
+      return snapshot.close_version <= map.find_volume(id)->durable_version;
+    };
+    if (snapshot.state != SnapshotState::kDurable && snapshot.cut_version != 0 &&
+        snapshot.cut_version < limit &&
+        !(is_closed(snapshot) && std::ranges::all_of(snapshot.volume_ids, is_durable))) {
+      limit = snapshot.cut_version;
+    }
+  }
+  return limit;
+}
+
 uint64_t get_snapshot_size(const Volume& volume, MapVersion cut_version) {
   const auto earlier =
       std::ranges::upper_bound(volume.earlier_sizes, cut_version, {}, &EarlierSize::end_version);

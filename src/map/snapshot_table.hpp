@@ -43,9 +43,22 @@ inline bool has_cuts(SnapshotCuts cuts, MapVersion cut_version, MapVersion base_
 // Returns the size that `volume` had at the cut.
 uint64_t get_snapshot_size(const Volume& volume, MapVersion cut_version);
 
+// Returns a version below which every snapshot, and every clone's parent, is durable. Takes linear
+// time.
+MapVersion get_durable_cut_limit(const ClusterMap& map);
+
 // No acceptance ends such a loss.
-constexpr bool is_snapshot_range_lost(const BaseSlice& base, MapVersion cut_version) {
-  return base.pool_loss_version >= cut_version;
+inline bool is_snapshot_range_lost(const BaseSlice& base, MapVersion cut_version) {
+  return base.pool_loss_version >= cut_version &&
+         std::ranges::none_of(base.intact_cuts, [=](CutRange range) {
+           return range.first <= cut_version && cut_version < range.limit;
+         });
+}
+// The same for the changes since `base_cut_version`, or for the whole snapshot if that is 0.
+inline bool is_snapshot_range_lost(const BaseSlice& base, MapVersion cut_version,
+                                   MapVersion base_cut_version) {
+  return is_snapshot_range_lost(base, cut_version) ||
+         (base_cut_version != 0 && is_snapshot_range_lost(base, base_cut_version));
 }
 
 // Returns ClusterMap::volume_cuts of `map`, from that of `base`, which may be null.

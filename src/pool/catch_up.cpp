@@ -34,12 +34,19 @@ std::vector<ShardId> list_unmerged_replicas(const ShardContext& context, uint32_
 
 void CatchUp::handle_map(const ClusterMap* previous) {
   const auto& bases = context_.get_map().base_slices;
+  const uint64_t deleted_count = context_.store.get_index().get_deleted_volume_count();
+  const bool has_new_purge = std::exchange(deleted_volume_count_, deleted_count) != deleted_count;
   for (uint32_t index = 0; index < bases.size(); ++index) {
-    if (previous != nullptr &&
-        (previous->base_slices[index] == bases[index] ||
-         previous->base_slices[index]->pool_epoch == bases[index]->pool_epoch)) {
-      continue;
+    const bool has_new_epoch =
+        previous == nullptr ||
+        (previous->base_slices[index] != bases[index] &&
+         previous->base_slices[index]->pool_epoch != bases[index]->pool_epoch);
+    // A new epoch may void a renewal, or bring a digest from before the purge.
+    if ((has_new_purge || (has_new_epoch && deleted_count != 0)) &&
+        can_renew_digest(*bases[index], context_.get_shard_id())) {
+      purged_indexes_.insert(index);
     }
+    if (!has_new_epoch) continue;
     unprepared_indexes_.insert(index);
     update_job(index);
     const PoolReplica* own = context_.find_own_replica(index);
@@ -52,6 +59,7 @@ void CatchUp::handle_map(const ClusterMap* previous) {
   }
   if (!unconfirmed_indexes_.empty()) confirm_sole_replicas();
   if (!is_preparing_) context_.scheduler.add_task(prepare_replicas());
+  if (!purged_indexes_.empty() && !is_renewing_) context_.scheduler.add_task(renew_digests());
   for (JobQueue* queue : {&merge_queue_, &copy_queue_}) {
     while (queue->worker_count < std::min<size_t>(kMaxWorkerCount, queue->base_indexes.size())) {
       context_.scheduler.add_task(run_worker(*queue));
@@ -72,6 +80,24 @@ void CatchUp::confirm_sole_replicas() {
   if (replicas.empty()) return;
   context_.control.report_slices(
       {{.step = SliceStep::kConfirmation, .replicas = std::move(replicas)}});
+}
+
+Task<> CatchUp::renew_digests() {
+  is_renewing_ = true;
+  std::map<uint32_t, ReplicaReport> reports;
+  while (!purged_indexes_.empty()) {
+    const uint32_t index = purged_indexes_.extract(purged_indexes_.begin()).value();
+    if (!can_renew_digest(context_.get_base(index), context_.get_shard_id())) continue;
+    const MapVersion pool_epoch = context_.get_base(index).pool_epoch;
+    const std::optional<uint64_t> digest = co_await context_.compute_swept_digest(index);
+    if (digest && digest != context_.get_base(index).sole_replica_digest) {
+      reports[index] = {index, pool_epoch, *digest};
+    }
+  }
+  is_renewing_ = false;
+  if (reports.empty()) co_return;
+  const auto values = std::views::values(reports);
+  context_.control.propose(make_renewed_digest_transition({values.begin(), values.end()}));
 }
 
 void CatchUp::handle_tick() {

@@ -40,6 +40,7 @@ class CatchUp {
   };
 
   void confirm_sole_replicas();
+  Task<> renew_digests();
   void update_job(uint32_t base_index);
   void enqueue_job(JobQueue& queue, uint32_t base_index);
   Task<> prepare_replicas();
@@ -55,6 +56,9 @@ class CatchUp {
   ShardContext& context_;
   std::set<uint32_t> unprepared_indexes_;
   std::set<uint32_t> unconfirmed_indexes_;  // Of sole replicas without a proposed confirmation.
+  std::set<uint32_t> purged_indexes_;  // Of sole replicas whose digest a purge may have changed.
+  uint64_t deleted_volume_count_ = 0;
+  bool is_renewing_ = false;
   bool is_preparing_ = false;
   bool is_discarding_ = false;
   bool is_dropping_ = false;

@@ -33,9 +33,8 @@ void add_replica_extents(const ExtentDirectory& directory, const PoolListRequest
 
 // The extents of a lost range are unknown, and their reads must fail.
 bool is_snapshot_lost(const BaseSlice& base, const PoolListRequest& request) {
-  const MapVersion cut_version =
-      request.base_cut_version != 0 ? request.base_cut_version : request.cut_version;
-  return cut_version != 0 && base.pool_loss_version >= cut_version &&
+  return request.cut_version != 0 &&
+         is_snapshot_range_lost(base, request.cut_version, request.base_cut_version) &&
          is_rule_enabled("pool.fail_lost_snapshot");
 }
 

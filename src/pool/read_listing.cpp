@@ -2,6 +2,7 @@
 
 #include "base/test_hooks.hpp"
 #include "map/data_loss.hpp"
+#include "map/snapshot_table.hpp"
 
 namespace symblock::pool {
 namespace {
@@ -14,12 +15,10 @@ PoolStatus list_snapshot_blocks(const ShardContext& context, const ExtentId& id,
   if (cut == nullptr || (base_cut == nullptr && request.base_cut_version != 0)) {
     return PoolStatus::kStale;
   }
-  // Accepting a loss makes the range of the volume readable again, but no older snapshot's.
+  // Accepting a loss makes the range of the volume readable again, but no lost snapshot's.
   const BaseSlice& base = context.get_base(id.base_index);
-  const Volume* volume = context.get_map().find_volume(request.volume_id);
-  if ((volume != nullptr && is_pool_data_lost(base, *volume)) ||
-      (base.pool_loss_version >= (base_cut != nullptr ? base_cut : cut)->cut_version &&
-       is_rule_enabled("pool.fail_lost_snapshot"))) {
+  if (is_snapshot_range_lost(base, request.cut_version, request.base_cut_version) &&
+      is_rule_enabled("pool.fail_lost_snapshot")) {
     return PoolStatus::kCorrupt;
   }
   const Replica* replica = context.find_stored_replica(id.base_index);

@@ -54,10 +54,8 @@ IoStatus check_snapshot_read(const HomeContext& home, const IoRequest& header) {
   if (is_opened_before_undeletion(*map.find_volume(header.volume_id), header.open_version)) {
     return IoStatus::kDataLost;
   }
-  const BaseSlice& base = home.get_base_slice();
-  if ((is_snapshot_range_lost(base,
-                              base_cut_version != 0 ? base_cut_version : header.cut_version) ||
-       is_pool_data_lost(base, *map.find_volume(header.volume_id))) &&
+  // A volume with an unaccepted loss has no snapshot from after it.
+  if (is_snapshot_range_lost(home.get_base_slice(), header.cut_version, base_cut_version) &&
       is_rule_enabled("fail_lost_snapshot_reads")) {
     return IoStatus::kDataLost;
   }

@@ -2,15 +2,21 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <climits>
+#include <optional>
 
 #include "cache/cell_table.hpp"
 
 namespace symblock {
 namespace {
 
+// A search for two flipped bits takes up to a millisecond.
+constexpr size_t kMaxSearchCount = 1024;
+
 tl::unexpected<Error> make_corruption_error(std::string_view detail) {
   return make_error(EBADMSG,
-                    "the cache is corrupt: {}; delete it to rebuild it from the other controllers",
+                    "the cache is corrupt: {}. It may have the only copy of acknowledged writes; "
+                    "move it away to start without them",
                     detail);
 }
 
@@ -39,6 +45,32 @@ Result<void> check_cells(MutableByteSpan page) {
     }
   }
   return {};
+}
+
+// Returns the only header with the identity hash of `slot` that differs from it in two bits.
+std::optional<StoredSlot> correct_two_bits(StoredSlot slot) {
+  const MutableByteSpan bytes = std::as_writable_bytes(std::span(&slot, 1));
+  constexpr size_t kIdentityBitCount = CHAR_BIT * sizeof(slot.identity);
+  constexpr size_t kBitCount = kIdentityBitCount + CHAR_BIT * sizeof(slot.tag);
+  const auto flip_bit = [&](size_t bit) {
+    const size_t gap =
+        bit < kIdentityBitCount ? 0 : offsetof(StoredSlot, tag) - sizeof(slot.identity);
+    bytes[bit / CHAR_BIT + gap] ^= std::byte{1} << bit % CHAR_BIT;
+  };
+  std::optional<StoredSlot> corrected;
+  for (size_t first_bit = 0; first_bit < kBitCount; flip_bit(first_bit++)) {
+    flip_bit(first_bit);
+    for (size_t second_bit = 0; second_bit < first_bit; flip_bit(second_bit++)) {
+      flip_bit(second_bit);
+      const bool is_free = slot.tag.get_kind() == SlotState::kFree;
+      if ((!is_free && slot.identity.compute_hash() != slot.identity_hash) || !slot.is_intact()) {
+        continue;
+      }
+      if (corrected && corrected->tag.get_kind() != slot.tag.get_kind()) return std::nullopt;
+      corrected = slot;
+    }
+  }
+  return corrected;
 }
 
 }  // namespace
@@ -100,6 +132,51 @@ Result<MapVersion> check_cache_region(MutableByteSpan region) {
     if (auto checked = check_cells(block); !checked) return tl::unexpected(checked.error());
   }
   return newest_version;
+}
+
+DamageCounts salvage_cache_region(MutableByteSpan region,
+                                  const std::function<void()>& record_loss) {
+  DamageCounts counts;
+  auto free_entry = [&, is_first = true](auto& entry) mutable {
+    if (std::exchange(is_first, false)) record_loss();
+    entry.tag.clear();
+  };
+  const std::span<StoredSlot> slots = locate_slots(region);
+  size_t search_count = 0;
+  for (size_t index = 0; index < slots.size(); ++index) {
+    StoredSlot& slot = slots[index];
+    if (!repair_entry(slot, counts)) {
+      const auto corrected =
+          ++search_count <= kMaxSearchCount ? correct_two_bits(slot) : std::nullopt;
+      if (!corrected) {
+        free_entry(slot);
+        continue;
+      }
+      slot = *corrected;
+      --counts.unrepairable_count;
+      ++counts.repaired_count;
+    }
+    const MutableByteSpan block = locate_block(region, index);
+    if (slot.tag.get_kind() == SlotState::kCells) {
+      for (Cell& cell : locate_cells(block)) {
+        if (!repair_entry(cell, counts)) free_entry(cell);
+      }
+    } else if (slot.tag.get_kind() == SlotState::kPending &&
+               is_control_block(slot.identity.address.block_index) &&
+               !repair_control_block(block, slot.checksum, counts)) {
+      free_entry(slot);
+    }
+  }
+  return counts;
+}
+
+bool has_cell_page_header(ByteSpan bytes) {
+  for (size_t offset = 0; offset + sizeof(StoredSlot) <= bytes.size();
+       offset += sizeof(StoredSlot)) {
+    const auto& slot = reinterpret_cast<const StoredSlot&>(bytes[offset]);
+    if (slot.tag.get_kind() == SlotState::kCells && slot.is_intact()) return true;
+  }
+  return false;
 }
 
 }  // namespace symblock

@@ -1,5 +1,6 @@
 #include "cache/cache_file.hpp"
 
+#include <algorithm>
 #include <bit>
 #include <cerrno>
 #include <cstddef>
@@ -7,6 +8,7 @@
 #include "base/types.hpp"
 #include "cache/cache_check.hpp"
 #include "cache/entry_tag.hpp"
+#include "cache/header_copy.hpp"
 
 namespace symblock {
 namespace {
@@ -23,15 +25,35 @@ struct CacheHeader {
   uint64_t tag_marker = UINT64_MAX;  // 0 until all used entries have tags.
   uint64_t free_tag_marker = 0;      // Likewise for the free ones.
 };
+static_assert(sizeof(CacheHeader) == kIdentityPart.size);
+
+// Returns no bytes for a header that a later release may have written without updating the copy.
+ByteSpan get_identity_copy(ByteSpan first_block) {
+  const auto header = load_value<CacheHeader>(first_block.data());
+  const bool is_later = header.magic == kCacheMagic && header.format_version <= UINT8_MAX &&
+                        header.format_version > kCacheFormatVersion &&
+                        std::popcount(header.format_version ^ kCacheFormatVersion) > 2;
+  return is_later ? ByteSpan() : get_header_copy(first_block, kIdentityPart);
+}
+
+CacheHeader load_header(ByteSpan first_block) {
+  const ByteSpan copy = get_identity_copy(first_block);
+  return load_value<CacheHeader>(copy.empty() ? first_block.data() : copy.data());
+}
 
 }  // namespace
 
-bool is_cache_formatted(ByteSpan first_block) {
-  return load_value<CacheHeader>(first_block.data()).magic != 0;
+bool repair_cache_header(MutableByteSpan first_block) {
+  const ByteSpan copy = get_identity_copy(first_block);
+  if (std::ranges::equal(copy, first_block.first(copy.size()))) return false;
+  store_bytes(first_block.data(), copy);
+  return true;
 }
 
+bool is_cache_formatted(ByteSpan first_block) { return load_header(first_block).magic != 0; }
+
 Result<void> check_cache_format(ByteSpan first_block) {
-  const auto header = load_value<CacheHeader>(first_block.data());
+  const CacheHeader header = load_header(first_block);
   if (!is_cache_formatted(first_block)) return {};
   if (header.magic != kCacheMagic) return make_error(EINVAL, "the file is not a symblock cache");
   if (header.format_version >= 1 && header.format_version <= kCacheFormatVersion) return {};
@@ -40,8 +62,8 @@ Result<void> check_cache_format(ByteSpan first_block) {
 }
 
 uint64_t get_cache_id(ByteSpan first_block) {
-  const auto header = load_value<CacheHeader>(first_block.data());
-  return load_value<uint64_t>(first_block.data()) == kCacheMagic ? header.cache_id : 0;
+  const CacheHeader header = load_header(first_block);
+  return header.magic == kCacheMagic ? header.cache_id : 0;
 }
 
 Result<CacheIdentity> open_cache_memory(MutableByteSpan memory, const CacheIdentity& identity) {
@@ -56,6 +78,7 @@ Result<CacheIdentity> open_cache_memory(MutableByteSpan memory, const CacheIdent
     order_stores();
     store_value(memory.data(), kCacheMagic);
   }
+  repair_cache_header(memory);
   const auto header = load_value<CacheHeader>(memory.data());
   if (header.cluster_id != identity.cluster_id) {
     return make_error(EINVAL, "the cache belongs to cluster {:016x}, not to {:016x}",
@@ -85,6 +108,7 @@ Result<CacheIdentity> open_cache_memory(MutableByteSpan memory, const CacheIdent
   };
   convert_regions(offsetof(CacheHeader, tag_marker), add_entry_tags);
   convert_regions(offsetof(CacheHeader, free_tag_marker), add_free_entry_tags);
+  store_header_copy(memory, kIdentityPart);
   return CacheIdentity{header.cluster_id, header.cache_id, header.shard_count};
 }
 

@@ -18,6 +18,10 @@ struct CacheIdentity {
   uint32_t shard_count = 0;
 };
 
+// Restores the header's constant fields from their copy. Returns whether they were damaged. The
+// functions below use that copy too.
+bool repair_cache_header(MutableByteSpan first_block);
+
 bool is_cache_formatted(ByteSpan first_block);
 // Fails unless the cache is unformatted or has a format version that this release reads.
 Result<void> check_cache_format(ByteSpan first_block);

@@ -13,10 +13,14 @@ class CacheHistory {
  public:
   // `memory` starts with the header. `found_change_time` is the file's, from before this process
   // changed it. Until record_change_time, every further change counts as this process's own.
-  CacheHistory(MutableByteSpan memory, uint64_t found_change_time);
+  // `found_write_time` is its modification time, or 0 if it may have been truncated or replaced.
+  // If that is the recorded one, only the file's attributes have changed, which is no evidence.
+  CacheHistory(MutableByteSpan memory, uint64_t found_change_time, uint64_t found_write_time = 0);
 
-  // States that the file has `change_time` while this process uses it.
-  void record_change_time(uint64_t change_time);
+  // States that the file has these times while this process uses it.
+  void record_change_time(uint64_t change_time, uint64_t write_time = 0);
+  // States that the cache may lack writes, so that its next admission treats it as an old copy.
+  void record_damage(uint64_t current_time);
   // Returns the last change time that a process has found and its predecessor had not recorded.
   [[nodiscard]] uint64_t get_external_change_time() const;
 
@@ -42,9 +46,11 @@ class CacheHistory {
 
  private:
   struct Fields;
+  class Update;
 
+  MutableByteSpan header_;
   Fields* fields_;
-  uint64_t counter_;  // What fields_ has, unless the file was overwritten while in use.
+  uint64_t counter_ = 0;  // What fields_ has, unless the file was overwritten while in use.
   bool has_advanced_ = false;
 };
 

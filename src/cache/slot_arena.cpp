@@ -151,6 +151,7 @@ void SlotArena::store_slot(Slot& slot, SlotState state) {
   const StoredSlot::Identity identity{slot.address, slot.version};
   StoredSlot& stored = get_stored_slot(slot);
   stored.identity = identity;
+  stored.identity_hash = identity.compute_hash();
   stored.checksum = slot.checksum;
   // After a start, slot.checksum may be the damaged one of the two.
   if (slot.state == SlotState::kFree) stored.inverted_checksum = ~slot.checksum;

@@ -39,6 +39,12 @@ struct StoredSlot {
   struct Identity {
     BlockAddress address;
     WriteVersion version;
+
+    [[nodiscard]] uint32_t compute_hash() const {
+      return (address.volume_id * 0x9e37'79b9'7f4a'7c15 +
+              address.block_index * 0xbf58'476d'1ce4'e5b9 + version * 0x94d0'49bb'1331'11eb) >>
+             32;
+    }
   };
 
   Identity identity;
@@ -47,8 +53,8 @@ struct StoredSlot {
   EntryTag<SlotState> tag;
   // 0.4.0 leaves the rest unchanged, so they may be those of an earlier block.
   uint32_t inverted_checksum;
-  uint32_t padding;
-  uint64_t image_check;  // See cache/image_hashes.hpp.
+  uint32_t identity_hash;  // Confirms the correction of two bits.
+  uint64_t image_check;    // See cache/image_hashes.hpp.
   uint64_t image_hash;
 
   [[nodiscard]] bool is_intact() const { return tag.is_valid_for(identity); }

@@ -10,6 +10,7 @@
 #include "base/files.hpp"
 #include "base/units.hpp"
 #include "cache/cache_file.hpp"
+#include "cache/header_copy.hpp"
 #include "cache/image_hashes.hpp"
 #include "cache/slot_arena.hpp"
 #include "node/preallocation.hpp"
@@ -21,7 +22,6 @@ namespace fs = std::filesystem;
 
 constexpr Duration kRemovalPollInterval = std::chrono::milliseconds(50);
 constexpr size_t kMaxRangeSize = size_t{1} << 30;
-constexpr size_t kMagicSize = sizeof(uint64_t);
 // The shard count, the cluster ID, the cache ID and the size in a cache's header.
 constexpr size_t kIdentityOffset = 12;
 constexpr size_t kIdentitySize = 28;
@@ -121,6 +121,7 @@ Result<void> read_image(std::istream& input, CacheMapping& cache) {
   if (!read_bytes(input, header) || compute_checksum(header) != ranges->front().checksum) {
     return make_error(EBADMSG, "its copy of the cache's header is damaged");
   }
+  repair_cache_header(header);
   if (is_formatted(memory)) {
     if (std::ranges::equal(header.subspan(kIdentityOffset, kIdentitySize),
                            memory.subspan(kIdentityOffset, kIdentitySize))) {
@@ -145,11 +146,14 @@ Result<void> read_image(std::istream& input, CacheMapping& cache) {
         invalidate_replaced_blocks(get_shard_region(memory, shard_count, shard_index));
     if (count != 0) spdlog::warn("{} blocks in the cache image do not match their hashes", count);
   }
-  // The magic string comes last, so the next start repeats an interrupted restore.
-  store_bytes(&memory[kMagicSize], header.subspan(kMagicSize));
+  // The magic string and its copy come last, so the next start repeats an interrupted restore.
+  const auto magic = load_value<uint64_t>(header.data());
+  store_value(header.data(), uint64_t{0});
+  std::ranges::fill(header.subspan(kIdentityPart.copy_offset, kIdentityPart.size), std::byte{0});
+  store_bytes(memory.data(), header);
   cache.adopt_restored_header();
   order_stores();
-  store_bytes(memory.data(), header.first(kMagicSize));
+  store_value(memory.data(), magic);
   spdlog::info("restored the cache from its image");
   return {};
 }
@@ -231,7 +235,9 @@ Result<void> restore_cache_image(const ControllerConfig& controller, CacheMappin
   if (!input) return errno == ENOENT ? Result<void>() : make_file_error("open", path);
   const Result<void> restored = read_image(input, cache);
   if (restored) return {};
-  if (!is_formatted(cache.get_memory())) unlink(controller.cache_path.c_str());
+  if (!is_formatted(cache.get_memory()) && !cache.has_lost_header()) {
+    unlink(controller.cache_path.c_str());
+  }
   return make_error(restored.error().code,
                     "cannot restore the cache from {}: {}. It may have the only copy of "
                     "acknowledged writes; move it away to start without them",

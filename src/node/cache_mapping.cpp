@@ -24,6 +24,7 @@
 #include "base/huge_pages.hpp"
 #include "base/machine_resources.hpp"
 #include "base/units.hpp"
+#include "cache/cache_check.hpp"
 #include "cache/cache_file.hpp"
 #include "node/storage_lock.hpp"
 
@@ -40,6 +41,24 @@ uint64_t round_up_to_huge_page(uint64_t value) {
 // No call can set the change time, and stores to pages that are mapped already do not update it.
 uint64_t get_change_time(const struct stat& status) {
   return absl::ToUnixNanos(absl::TimeFromTimespec(status.st_ctim));
+}
+
+uint64_t get_write_time(const struct stat& status) {
+  return absl::ToUnixNanos(absl::TimeFromTimespec(status.st_mtim));
+}
+
+// `cp -p` over the file keeps its inode and its modification time. But it frees a page that is
+// allocated beyond the end, as does every truncation, and no copy has that page.
+void add_truncation_marker(const FileDescriptor& file, uint64_t size) {
+  struct statfs file_system{};
+  if (fstatfs(file.get(), &file_system) != 0 || file_system.f_type != TMPFS_MAGIC) return;
+  if (fallocate(file.get(), FALLOC_FL_KEEP_SIZE, static_cast<off_t>(size), 1) != 0) {
+    spdlog::debug("the cache has no truncation marker: errno {}", errno);
+  }
+}
+
+bool has_truncation_marker(const struct stat& status) {
+  return status.st_blocks * S_BLKSIZE > status.st_size;
 }
 
 // A cache on a disk would survive a power loss with only some of its pages written.
@@ -75,16 +94,17 @@ Result<bool> check_format(const FileDescriptor& file, const std::filesystem::pat
 }
 
 // Whether an unformatted file is what a process leaves that is killed while it allocates a cache of
-// any size, or restores one of `cache_size`. Another program's file may start with zeros too.
+// any size, or starts to restore one of `cache_size`. Another program's file may start with zeros
+// too, and so does a cache with a zeroed header.
 bool is_unfinished_cache(const FileDescriptor& file, const std::filesystem::path& path,
                          uint64_t file_size, uint64_t cache_size) {
   if (!check_file_system(file, path, 0) || file_size % kHugePageSize != 0) return false;
-  if (file_size == cache_size) return true;
   static constexpr std::array<std::byte, kBlockSize> kZeroBlock{};
-  std::array<std::byte, kBlockSize> block{};
+  alignas(uint64_t) std::array<std::byte, kBlockSize> block{};
   for (uint64_t offset = kBlockSize; offset < file_size; offset += kBlockSize) {
     if (pread(file.get(), block.data(), block.size(), static_cast<off_t>(offset)) < 0 ||
-        std::memcmp(block.data(), kZeroBlock.data(), kBlockSize) != 0) {
+        (file_size == cache_size ? has_cell_page_header(block)
+                                 : std::memcmp(block.data(), kZeroBlock.data(), kBlockSize) != 0)) {
       return false;
     }
   }
@@ -146,10 +166,12 @@ Result<std::unique_ptr<CacheMapping>> CacheMapping::open(const std::filesystem::
                       "stop the cluster, and then delete the file",
                       format_exact_size(size), path.string(), format_exact_size(status.st_size));
   }
-  if (auto mapped = mapping->map_file(path, size, is_new, get_change_time(status)); !mapped) {
+  if (auto mapped = mapping->map_file(path, size, is_new, status); !mapped) {
     if (is_new) unlink(path.c_str());
     return tl::unexpected(mapped.error());
   }
+  mapping->is_new_ = is_new;
+  add_truncation_marker(mapping->lock_, size);
   mapping->update_header(0);
   set_crash_handler(mapping.get());
   return mapping;
@@ -158,8 +180,16 @@ Result<std::unique_ptr<CacheMapping>> CacheMapping::open(const std::filesystem::
 SequenceNumber CacheMapping::update_header(MapVersion start_version) {
   const SequenceNumber number = history_->update_sequence_number(start_version);
   struct stat status{};
-  if (fstat(lock_.get(), &status) == 0) history_->record_change_time(get_change_time(status));
+  if (fstat(lock_.get(), &status) == 0) {
+    history_->record_change_time(get_change_time(status), get_write_time(status));
+  }
   return number;
+}
+
+bool CacheMapping::has_lost_header() const { return !is_new_ && !is_cache_formatted(memory_); }
+
+void CacheMapping::record_damage() {
+  std::call_once(damage_flag_, [this] { history_->record_damage(absl::GetCurrentTimeNanos()); });
 }
 
 void CacheMapping::adopt_restored_header() {
@@ -169,7 +199,7 @@ void CacheMapping::adopt_restored_header() {
 }
 
 Result<void> CacheMapping::map_file(const std::filesystem::path& path, uint64_t size, bool is_new,
-                                    uint64_t change_time) {
+                                    const struct stat& status) {
   if (auto checked = check_file_system(lock_, path, is_new ? size : 0); !checked) return checked;
   const std::string lock_path = fmt::format("/proc/self/fd/{}", lock_.get());
   const FileDescriptor file(::open(lock_path.c_str(), O_RDWR | O_CLOEXEC));
@@ -193,7 +223,9 @@ Result<void> CacheMapping::map_file(const std::filesystem::path& path, uint64_t 
   if (madvise(memory_.data(), kBlockSize, MADV_POPULATE_READ) != 0) {
     return make_file_error("map the header of", path);
   }
-  history_ = std::make_unique<CacheHistory>(memory_, change_time);
+  history_ = std::make_unique<CacheHistory>(
+      memory_, get_change_time(status), has_truncation_marker(status) ? get_write_time(status) : 0);
+  if (repair_cache_header(memory_)) spdlog::warn("repaired the header of {}", path.string());
 
   const auto huge_page_count = populate_memory(memory_);
   if (!huge_page_count) {

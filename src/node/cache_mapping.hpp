@@ -1,9 +1,12 @@
 // A controller's cache file, locked and mapped.
 #pragma once
 
+#include <sys/stat.h>
+
 #include <cstdint>
 #include <filesystem>
 #include <memory>
+#include <mutex>
 
 #include "base/bytes.hpp"
 #include "base/file_descriptor.hpp"
@@ -15,7 +18,8 @@ namespace symblock {
 
 class CacheMapping final : private CrashHandler {
  public:
-  // Opens the file, or creates it with zeros. `size` is rounded up to a multiple of 2 MiB. Every
+  // Opens the file, or creates it with zeros. An unformatted one may keep its slots: see
+  // has_lost_header. `size` is rounded up to a multiple of 2 MiB. Every
   // page is allocated and mapped before this returns, so no access can fault or raise SIGBUS. A
   // failure leaves an existing cache's data unchanged, and no new file.
   static Result<std::unique_ptr<CacheMapping>> open(const std::filesystem::path& path,
@@ -25,6 +29,10 @@ class CacheMapping final : private CrashHandler {
   ~CacheMapping();
 
   [[nodiscard]] MutableByteSpan get_memory() const { return memory_; }
+  // Whether the file has data and no header. An image may yet restore it.
+  [[nodiscard]] bool has_lost_header() const;
+  // As in CacheHistory. Any thread may call it, until the controller asks for admission.
+  void record_damage();
   // Changes only if another program writes or replaces the file while no controller runs on it.
   [[nodiscard]] uint64_t get_external_change_time() const {
     return history_->get_external_change_time();
@@ -48,13 +56,15 @@ class CacheMapping final : private CrashHandler {
   CacheMapping() = default;
   void handle_crash() override { record_exit(); }
   Result<void> map_file(const std::filesystem::path& path, uint64_t size, bool is_new,
-                        uint64_t change_time);
+                        const struct stat& status);
 
   // Opened separately from the mapping, which would hold the lock until it is unmapped.
   FileDescriptor lock_;
   MutableByteSpan reservation_;  // Contains memory_, which is aligned for huge pages.
   MutableByteSpan memory_;
   std::unique_ptr<CacheHistory> history_;
+  std::once_flag damage_flag_;
+  bool is_new_ = false;
 };
 
 }  // namespace symblock

@@ -11,9 +11,7 @@
 
 #include "base/files.hpp"
 #include "base/huge_pages.hpp"
-#include "base/identifier.hpp"
 #include "base/machine_resources.hpp"
-#include "cache/cache_check.hpp"
 #include "cache/cache_file.hpp"
 #include "control/admission.hpp"
 #include "controller/controller_shard.hpp"
@@ -24,6 +22,7 @@
 #include "node/cache_image.hpp"
 #include "node/cache_mapping.hpp"
 #include "node/cache_owner.hpp"
+#include "node/cache_salvage.hpp"
 #include "node/cpu_placement.hpp"
 #include "node/nbd_service.hpp"
 #include "node/node_runtime.hpp"
@@ -74,14 +73,11 @@ Result<void> remove_unneeded_storage_id(const ControllerConfig& controller,
 
 // Returns the newest map version in which a dirty block was written.
 Result<MapVersion> check_cache_regions(const ControllerConfig& controller,
-                                       const NodeRuntime& runtime, MutableByteSpan memory) {
+                                       const NodeRuntime& runtime, CacheMapping& cache) {
   std::vector<MapVersion> versions(controller.shard_count);
   const auto check_region = [&](UringReactor& /*reactor*/, uint32_t index) -> Result<void> {
-    const auto checked =
-        check_cache_region(get_shard_region(memory, controller.shard_count, index));
-    if (checked) return checked.map([&](MapVersion version) { versions[index] = version; });
-    return make_error(checked.error().code, "cannot use shard {} of cache_path {}: {}", index,
-                      controller.cache_path.string(), checked.error().message);
+    const auto checked = check_or_salvage_region(controller, cache, index);
+    return checked.map([&](MapVersion version) { versions[index] = version; });
   };
   return run_on_threads(runtime.get_shard_threads(), check_region).map([&] {
     return std::ranges::max(versions);
@@ -177,13 +173,9 @@ Result<void> serve_controller(const ClusterConfig& config, const ControllerConfi
   if (auto restored = restore_cache_image(controller, **cache); !restored) return restored;
   runtime.set_cache_path(controller.cache_path);
   const MutableByteSpan memory = (*cache)->get_memory();
-  const auto identity = open_cache_memory(memory, {.cluster_id = config.cluster_id,
-                                                   .cache_id = generate_identifier(),
-                                                   .shard_count = controller.shard_count});
-  if (!identity) {
-    return make_error(identity.error().code, "cannot use cache_path {}: {}",
-                      controller.cache_path.string(), identity.error().message);
-  }
+  const auto identity =
+      open_or_salvage_header(config, controller, runtime.get_map_store().get_map().get(), **cache);
+  if (!identity) return tl::unexpected(identity.error());
   // The cache of an earlier release names no owner.
   if (const MapPointer map = runtime.get_map_store().get_map()) {
     auto checked =
@@ -195,7 +187,7 @@ Result<void> serve_controller(const ClusterConfig& config, const ControllerConfi
   }
   if (auto recorded = record_cache_owner(controller, memory); !recorded) return recorded;
 
-  const Result<MapVersion> written_version = check_cache_regions(controller, runtime, memory);
+  const Result<MapVersion> written_version = check_cache_regions(controller, runtime, **cache);
   if (!written_version) return tl::unexpected(written_version.error());
   // An older map, or a fork of one, may call the slices of the dirty blocks clean.
   const auto is_cache_in_history = [&](const ClusterMap& map) {

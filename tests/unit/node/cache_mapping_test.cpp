@@ -37,7 +37,8 @@ TEST_F(CacheMappingTest, CreatesAPrivateAllocatedFileThatKeepsItsContents) {
     struct stat status{};
     ASSERT_EQ(stat(path.c_str(), &status), 0);
     EXPECT_EQ(status.st_mode & 0777, 0600);
-    EXPECT_EQ(status.st_blocks * 512, kSize);
+    EXPECT_EQ(status.st_size, kSize);
+    EXPECT_GT(status.st_blocks * 512, kSize);  // With the truncation marker.
     EXPECT_EQ(std::ranges::count(memory.subspan(kBlockSize), std::byte{0}), kSize - kBlockSize);
     format_cache(*mapping);
     memory.back() = std::byte{7};
@@ -77,6 +78,24 @@ TEST_F(CacheMappingTest, ChangeTimeThatARunningControllerHasSeenIsNoEvidence) {
   EXPECT_EQ(mapping->get_external_change_time(), change_time);
   EXPECT_EQ(mapping->update_header(0), number);
   EXPECT_GT(mapping->update_header(7), number);
+}
+
+TEST_F(CacheMappingTest, ChangeOfAttributesIsNoEvidenceUnlikeAnOverwriteThatKeepsTheTimes) {
+  auto mapping = CacheMapping::open(path, kSize).value();
+  format_cache(*mapping);
+  const uint64_t change_time = mapping->get_external_change_time();
+  mapping.reset();
+  std::this_thread::sleep_for(kClockTick);
+  ASSERT_EQ(chmod(path.c_str(), 0600), 0);
+  EXPECT_EQ(CacheMapping::open(path, kSize).value()->get_external_change_time(), change_time);
+
+  const auto copy_path = directory.get_path() / "copy";
+  const auto write_time = last_write_time(path);
+  copy_file(path, copy_path);
+  std::this_thread::sleep_for(kClockTick);
+  copy_file(copy_path, path, std::filesystem::copy_options::overwrite_existing);
+  last_write_time(path, write_time);
+  EXPECT_NE(CacheMapping::open(path, kSize).value()->get_external_change_time(), change_time);
 }
 
 TEST(CacheHistory, CrashWhileTheFileIsBeingMappedIsNoEvidence) {

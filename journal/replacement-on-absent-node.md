@@ -24,8 +24,7 @@ A pool node that boots so late that it is evicted first still gets replacements.
 they can be on that node, as after three failures in a running cluster. That order was not tested.
 
 An independent test of the fix found it incomplete if every controller boots. The cluster then resumes about 1 s before the absent pool nodes are evicted,
-and 17 to 29 further slices of 64 were offline in 4 of 5 runs. Keeping the stop until each pool node has restarted or is evicted might fix that, and was not tried.
-`TwoAbsentPoolNodesAffectNoOtherSlicesIfEveryControllerRestarts` is expected to fail.
+and 17 to 29 further slices of 64 were offline in 4 of 5 runs. [That is fixed too](resumption-before-eviction.md).
 
 ## Test
 

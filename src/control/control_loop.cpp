@@ -94,7 +94,7 @@ class ControlLoop::Implementation final : private MessageHandler {
     isolation_monitor_.handle_tick();
     slow_monitor_.handle_tick();
     load_collector_.handle_tick();
-    maintainer_.handle_tick();
+    maintainer_.handle_tick(std::bind_front(&PeerMonitor::probe_liveness, &monitor_));
     marks_.handle_tick();
     snapshot_planner_.handle_tick();
     schedule_planner_.handle_tick();

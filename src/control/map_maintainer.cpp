@@ -38,6 +38,7 @@ void MapMaintainer::handle_map(const ClusterMap* previous) {
   const ClusterMap& map = *context_.get_map();
   map_time_ = context_.get_running_time();
   if (previous != nullptr && previous->nodes == map.nodes) return;
+  may_resume_ = false;
   bool has_takeover = false;
   for (const auto& [id, node] : *map.nodes) {
     // A readmission does not count: a flapping link could otherwise postpone recovery forever.
@@ -59,16 +60,21 @@ void MapMaintainer::handle_map(const ClusterMap* previous) {
   }
 }
 
-void MapMaintainer::handle_tick() {
+void MapMaintainer::handle_tick(const std::function<bool(NodeId, Timestamp)>& probe_liveness) {
   const ClusterMap& map = *context_.get_map();
   const ControlOptions& options = context_.options;
   if (is_proposing_ || context_.node.role != NodeRole::kController ||
       context_.get_admitted_id(map) == 0 || context_.can_rely_on_planner()) {
     return;
   }
+  const auto is_silent = [&](const Node* node) {
+    return !probe_liveness(node->id, admission_time_);
+  };
+  may_resume_ = has_restarted_after_stop(map) &&
+                std::ranges::count_if(map.list_up_nodes(NodeRole::kPool), is_silent) == 0;
   Duration interval = context_.is_planner() ? options.planning_interval : options.startup_timeout;
   if (map.version == planned_version_ && has_recent_admission() == had_recent_admission_ &&
-      get_load_round_count() == planned_round_count_) {
+      get_load_round_count() == planned_round_count_ && may_resume_ == could_resume_) {
     interval = std::min(get_session_timeout(map, options), options.max_map_age) / kChecksPerTimeout;
   }
   if (context_.get_running_time() - planning_time_ < interval) return;
@@ -94,6 +100,7 @@ Result<void> MapMaintainer::maintain_map(MapEditor& editor) {
   planned_version_ = map.version - 1;
   had_recent_admission_ = has_recent_admission() || !is_adopted;
   had_unplanned_takeover_ = has_unplanned_takeover_;
+  could_resume_ = may_resume_ && is_adopted;
   const uint64_t edit_count = editor.get_edit_count();
   planned_round_count_ = get_load_round_count();
   const bool is_takeover_recent =
@@ -105,7 +112,9 @@ Result<void> MapMaintainer::maintain_map(MapEditor& editor) {
                       .load_model = loads_.find_model(),
                       .previous_decisions = decisions_,
                       .is_after_takeover = had_unplanned_takeover_ && !had_recent_admission_,
-                      .is_takeover_recent = is_takeover_recent});
+                      .is_takeover_recent = is_takeover_recent,
+                      .has_silent_pool_node =
+                          !could_resume_ && is_rule_enabled("control.resume_awaits_pool_nodes")});
   if (context_.is_planner()) close_expired_sessions(editor);
   const bool is_map_old =
       context_.get_running_time() - map_time_ >= context_.options.max_map_age / 2;

@@ -1,6 +1,7 @@
 // The map changes that nobody requests: placement, session expiry and the periodic new version.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <span>
@@ -14,7 +15,8 @@ class MapMaintainer {
  public:
   MapMaintainer(ControlContext& context, LoadCollector& loads) : context_(context), loads_(loads) {}
 
-  void handle_tick();
+  // `probe_liveness` is as in FailureDetector.
+  void handle_tick(const std::function<bool(NodeId, Timestamp)>& probe_liveness);
   void handle_map(const ClusterMap* previous);
   // Whether a controller was evicted less than `period` ago.
   [[nodiscard]] bool has_takeover_within(Duration period) const {
@@ -44,10 +46,12 @@ class MapMaintainer {
   Timestamp planning_time_{};
   std::optional<Timestamp> takeover_time_;
   bool is_proposing_ = false;
+  bool may_resume_ = false;  // Every pool node that is up has answered since the last admission.
   bool has_unplanned_takeover_ = false;  // Until a plan that has seen it is finished.
   // The inputs of the newest plan.
   MapVersion planned_version_ = 0;
   bool had_recent_admission_ = false;
+  bool could_resume_ = false;
   bool had_unplanned_takeover_ = false;
   uint32_t planned_round_count_ = 0;
   std::vector<Decision> decisions_;               // Of the newest plan.

@@ -35,23 +35,6 @@ bool has_site_restarted(const ClusterMap& map) {
          is_rule_enabled("control.resume_after_site_restart");
 }
 
-// The machines may be about to lose power until the site or every controller has restarted. One
-// that is down may only be paused or cut off.
-void resume_if_restarted(MapEditor& editor) {
-  const ClusterMap& map = editor.get_map();
-  if (!map.settings.is_stopping) return;
-  const bool awaits_down_controllers =
-      !has_site_restarted(map) && is_rule_enabled("control.stop_awaits_down_controllers");
-  const auto prevents_resumption = [&](const Node& node) {
-    return node.role == NodeRole::kController && (node.is_up || awaits_down_controllers) &&
-           (node.start_version <= map.settings.stop_version ||
-            (node.is_up && node.is_shutting_down));
-  };
-  if (std::ranges::none_of(std::views::values(*map.nodes), prevents_resumption)) {
-    editor.edit_settings().is_stopping = false;
-  }
-}
-
 // Returns the retained copy with the highest shared_version, among the trusted ones if there are
 // any, or null while a better one may still report.
 const CacheCopy* choose_recovering_home(const SliceLayout& layout, const Slice& slice,
@@ -144,6 +127,20 @@ void assign_mirrors(SliceLayout& layout) {
 
 }  // namespace
 
+// The machines may be about to lose power until the site or every controller has restarted. One
+// that is down may only be paused or cut off.
+bool has_restarted_after_stop(const ClusterMap& map) {
+  if (!map.settings.is_stopping) return false;
+  const bool awaits_down_controllers =
+      !has_site_restarted(map) && is_rule_enabled("control.stop_awaits_down_controllers");
+  const auto prevents_resumption = [&](const Node& node) {
+    return node.role == NodeRole::kController && (node.is_up || awaits_down_controllers) &&
+           (node.start_version <= map.settings.stop_version ||
+            (node.is_up && node.is_shutting_down));
+  };
+  return std::ranges::none_of(std::views::values(*map.nodes), prevents_resumption);
+}
+
 std::vector<Decision> plan_placement(MapEditor& editor, const ControlOptions& options,
                                      const PlanningConditions& conditions) {
   const ClusterMap& map = editor.get_map();
@@ -157,7 +154,10 @@ std::vector<Decision> plan_placement(MapEditor& editor, const ControlOptions& op
   SliceLayout layout(editor);
   if (layout.get_shards().empty()) return {};
   assign_homes(layout, conditions);
-  if (conditions.should_balance) resume_if_restarted(editor);
+  if (conditions.should_balance && !conditions.has_silent_pool_node &&
+      has_restarted_after_stop(map)) {
+    editor.edit_settings().is_stopping = false;
+  }
   if (map.settings.is_stopping) return {};
 
   const bool should_balance = conditions.should_balance && options.planner.max_moves_per_shard != 0;

@@ -24,7 +24,13 @@ struct PlanningConditions {
   bool is_after_takeover = false;
   // Those swaps have allowed for the cost of the repair, and a plan for the load would undo them.
   bool is_takeover_recent = false;
+  // A pool node that the map lists as up may be powered off. The end of a stop would place
+  // replacements on it.
+  bool has_silent_pool_node = false;
 };
+
+// Whether the cluster is stopped, and enough nodes have restarted to end that.
+bool has_restarted_after_stop(const ClusterMap& map);
 
 // Gives slices their missing homes, mirrors and pool replicas, and ends a planned stop once every
 // controller has restarted. Edits nothing if there is nothing to do. Returns the balancer's

@@ -33,6 +33,29 @@ TEST(PoolRestart, ReplicasCatchUpWhileNoControllerIsUp) {
   });
 }
 
+TEST(PoolRestart, ClusterResumesOnlyOnceAbsentPoolNodesAreEvicted) {
+  ClusterOptions options = make_scenario_options();
+  options.pool_count = 5;
+  const auto script = [](Scenario& scenario) {
+    scenario.run_admin_request({.operation = AdminOperation::kStopCluster});
+    const std::array absent_nodes{&scenario.get_node("pool-4"), &scenario.get_node("pool-5")};
+    for (SimulatedNode& node : scenario.get_nodes()) node.cut_power();
+    for (const SimulatedNode* node : absent_nodes) {
+      scenario.get_network().set_isolated(node->get_host(), true);
+    }
+    for (SimulatedNode& node : scenario.get_nodes()) {
+      if (std::ranges::count(absent_nodes, &node) == 0) node.start();
+    }
+    scenario.wait_until("the cluster resumes",
+                        [&] { return !scenario.get_map()->settings.is_stopping; });
+    for (const char* name : {"pool-4", "pool-5"}) {
+      if (scenario.get_map()->find_node(name)->is_up)
+        throw SimulationFailure("an early resumption");
+    }
+  };
+  run_scenario("control.resume_awaits_pool_nodes", script, options);
+}
+
 ClusterOptions make_pool_restart_options() {
   ClusterOptions options = make_scenario_options();
   options.pool_count = 2;

@@ -1,5 +1,5 @@
 // Pool nodes that have exited, and may not return.
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include "control/admin_transition.hpp"
 #include "map/shutdown_transitions.hpp"
@@ -66,8 +66,6 @@ TEST_F(StoppedClusterTest, TwoAbsentPoolNodesAffectOnlyTheSlicesThatTheyShare) {
             shared_count);
 }
 
-// Expected to fail: the cluster resumes before the absent nodes are evicted, and then places
-// replacements on them.
 TEST_F(StoppedClusterTest, TwoAbsentPoolNodesAffectNoOtherSlicesIfEveryControllerRestarts) {
   const size_t shared_count = count_base_slices(
       [&](const BaseSlice& base) { return has_replica(base, "p4") && has_replica(base, "p5"); });
@@ -77,13 +75,15 @@ TEST_F(StoppedClusterTest, TwoAbsentPoolNodesAffectNoOtherSlicesIfEveryControlle
     ++node.incarnation;
     run_transition(
         [&](MapEditor& editor) { return admit_node(editor, node, {.has_exact_record = true}); });
-    plan();
+    plan({.should_balance = true, .has_silent_pool_node = true});
   }
   evict("p4");
   evict("p5");
+  plan();
+  EXPECT_FALSE(get_map().settings.is_stopping);
   const size_t offline_count = count_base_slices(
       [&](const BaseSlice& base) { return !can_merge_without_down_nodes(get_map(), base); });
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(offline_count, shared_count), "offline_count");
+  EXPECT_LE(offline_count, shared_count);
 }
 
 TEST_F(StoppedClusterTest, ReplicasOfAFailedPoolNodeAreReplaced) {

@@ -81,7 +81,7 @@ The ranges have other shares than above, so the totals are not comparable. In th
 | 1 | 42001597 | A shutdown without etcd stores the dirty data on a last replica that is not confirmed yet, and the nodes warn. The other replica starts first, and becomes in sync without it. The seed passes with its cache images kept. 0.3.0 has the same rule. | New, open |
 | 1 | 43000725 | A shard still has admitted memory at the end. It had granted a reservation to a host that was gone without closing its connection, and it closes such a connection only while other requests wait. So the check is probably too strict. | New, open |
 
-`Shutdown.DestageToAnUnconfirmedReplicaCountsIfThatStartsLast` is expected to fail, and passes once the replica is confirmed.
+`Shutdown.DestageToAnUnconfirmedReplicaCountsIfThatStartsLast` was expected to fail until [a shutdown confirmed the replica](unconfirmed-shutdown-destage.md).
 
 ### What the seeds did not find
 

@@ -538,17 +538,21 @@ bool is_placement_unconfirmed(const BaseSlice& base) {
           is_rule_enabled("pool.confirm_sole_replica"));
 }
 
+void confirm_pool_placement(MapEditor& editor, size_t base_index) {
+  BaseSlice& base = editor.edit_pool_placement(base_index);
+  // The replica that was last in sync only needs space then, and nothing is written.
+  const bool is_offline = count_pool_replicas(base, ReplicaState::kInSync) == 0;
+  if (!base.has_three_complete_replicas || count_active_replicas(base) == 1 || is_offline) {
+    base.may_use_sole_replica = true;
+  }
+  if (!is_offline) allow_two_replicas(editor.get_map(), base);
+}
+
 Transition make_confirmation_transition(std::vector<ReplicaReport> replicas) {
-  return make_replica_transition(
-      std::move(replicas), [](MapEditor& editor, const ReplicaReport& report) {
-        BaseSlice& base = editor.edit_pool_placement(report.base_index);
-        // The replica that was last in sync only needs space then, and nothing is written.
-        const bool is_offline = count_pool_replicas(base, ReplicaState::kInSync) == 0;
-        if (!base.has_three_complete_replicas || count_active_replicas(base) == 1 || is_offline) {
-          base.may_use_sole_replica = true;
-        }
-        if (!is_offline) allow_two_replicas(editor.get_map(), base);
-      });
+  return make_replica_transition(std::move(replicas),
+                                 [](MapEditor& editor, const ReplicaReport& report) {
+                                   confirm_pool_placement(editor, report.base_index);
+                                 });
 }
 
 Transition make_move_cancellation_transition(const ReplicaReport& target) {

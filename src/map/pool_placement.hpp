@@ -100,6 +100,7 @@ bool needs_digest_before_merge(const BaseSlice& base);
 // has_three_complete_replicas. The remaining replicas may be on machines that are off, and the
 // evicted ones can replace them only if they have not served.
 bool is_placement_unconfirmed(const BaseSlice& base);
+void confirm_pool_placement(MapEditor& editor, size_t base_index);
 // Ends that wait for each of `replicas` whose pool epoch is unchanged.
 Transition make_confirmation_transition(std::vector<ReplicaReport> replicas);
 

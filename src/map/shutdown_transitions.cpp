@@ -9,6 +9,7 @@
 #include "map/drain_transitions.hpp"
 #include "map/interim_homes.hpp"
 #include "map/node_transitions.hpp"
+#include "map/pool_placement.hpp"
 #include "map/pool_replicas.hpp"
 
 namespace symblock {
@@ -100,6 +101,29 @@ void begin_shutdown(MapEditor& editor, Node node) {
   editor.put_node(node);
 }
 
+// The node's partners have just answered it, so its eviction also confirms their replicas. Without
+// etcd they could not do that themselves, and a merge might then skip their destaged blocks.
+void evict_shut_down_node(MapEditor& editor, NodeId id) {
+  const ClusterMap& map = editor.get_map();
+  std::vector<uint32_t> indexes;
+  for (uint32_t index = 0; index < map.base_slices.size(); ++index) {
+    const BaseSlice& base = *map.base_slices[index];
+    const auto replica = std::ranges::find_if(base.pool_replicas, make_node_predicate(id));
+    if (replica != base.pool_replicas.end() && replica->state == ReplicaState::kInSync &&
+        std::ranges::any_of(base.slices, &Slice::may_be_dirty)) {
+      indexes.push_back(index);
+    }
+  }
+  evict_node(editor, id);
+  for (const uint32_t index : indexes) {
+    const BaseSlice& base = *map.base_slices[index];
+    if (count_pool_replicas(base, ReplicaState::kInSync) != 0 && is_placement_unconfirmed(base) &&
+        is_rule_enabled("map.shutdown_confirms_replicas")) {
+      confirm_pool_placement(editor, index);
+    }
+  }
+}
+
 }  // namespace
 
 ShutdownStep plan_shutdown_step(const ClusterMap& map, const Node& node) {
@@ -152,7 +176,7 @@ Result<void> apply_shutdown_step(MapEditor& editor, NodeId id, ShutdownAction ac
     editor.edit_settings().stop_version = 0;
   } else {
     SYMBLOCK_CHECK(action == ShutdownAction::kEvict);
-    evict_node(editor, id);
+    evict_shut_down_node(editor, id);
   }
   return {};
 }

@@ -445,8 +445,7 @@ TEST(Shutdown, DestagesIfTheDatabaseStopsBeforeTheLastReplicaIsConfirmed) {
                make_two_pool_options());
 }
 
-// Expected to fail: the replica that left first becomes in sync without the unconfirmed one, so
-// only the cache images would keep the data.
+// The replica that left first must not become in sync without the one that took the destage.
 TEST(Shutdown, DestageToAnUnconfirmedReplicaCountsIfThatStartsLast) {
   const auto script = [](bool is_confirmed, Scenario& scenario) {
     SimulatedNode& last_node = scenario.get_replica(0);
@@ -464,10 +463,11 @@ TEST(Shutdown, DestageToAnUnconfirmedReplicaCountsIfThatStartsLast) {
     scenario.wait_for_eviction(last_node);
     scenario.run_for(10 * kFailureTimeout);
     scenario.end_faults();
-    Scenario::require(scenario.get_map()->newest_losses == LossVersions(), "no loss");
+    if (scenario.get_map()->newest_losses != LossVersions()) throw SimulationFailure("data loss");
   };
   run_scenario({}, std::bind_front(script, true), make_two_pool_options());
-  expect_known_failure("expected no loss", std::bind_front(script, false), make_two_pool_options());
+  run_scenario("map.shutdown_confirms_replicas", std::bind_front(script, false),
+               make_two_pool_options());
 }
 
 TEST(Shutdown, EndsWithAnUnconfirmedReplicaAfterTheMirrorHasExited) {

@@ -40,8 +40,9 @@ struct RecordState {
   bool is_applied = false;
   // The record is all of a host's write or trim, and has no data of an earlier record.
   bool is_self_contained = false;
-  bool has_damaged_edge = false;  // It covers only some of a damaged block, so its request fails.
-  bool needs_flush = false;       // Its reply waits until its request's blocks are durable.
+  bool has_damaged_edge = false;   // It covers only some of a damaged block, so its request fails.
+  bool is_edge_unchecked = false;  // It answers a duplicate whose original may have had one.
+  bool needs_flush = false;        // Its reply waits until its request's blocks are durable.
   uint16_t request_block_count = 0;  // Of the write or trim that it answers, from its first block.
 };
 

@@ -313,9 +313,19 @@ IoStatus FlushCoordinator::check_flush(const FlushRequest& request) const {
   return is_lost && is_rule_enabled("flush_fails_after_loss") ? IoStatus::kDataLost : IoStatus::kOk;
 }
 
-void FlushCoordinator::verify_blocks(const FlushRequest& request, const Volume& volume) {
+void FlushCoordinator::verify_blocks(const FlushRequest& request, bool reads_all_blocks) {
   const ClusterMap& map = context_.get_map();
-  const auto pieces = list_range_pieces(map, *request.blocks);
+  const Volume* volume = map.find_volume(request.volume_id);
+  if (volume == nullptr) {
+    context_.router.send_reply(request.reply, IoStatus::kNoVolume);
+    return;
+  }
+  auto pieces = list_range_pieces(map, *request.blocks);
+  if (!reads_all_blocks) {
+    const uint64_t last_block = request.blocks->first_block + request.blocks->block_count - 1;
+    pieces = list_range_pieces(map, {volume->id, request.blocks->first_block, 1});
+    pieces.push_back(list_range_pieces(map, {volume->id, last_block, 1}).front());
+  }
   const auto flush = std::make_shared<PendingFlush>(
       PendingFlush{.request = request, .awaited_reply_count = pieces.size()});
   const auto handle_read_reply = [this, flush](const IoReply& reply, ByteSpan) {
@@ -324,11 +334,11 @@ void FlushCoordinator::verify_blocks(const FlushRequest& request, const Volume& 
     }
   };
   for (const RangePiece& piece : pieces) {
-    IoRequest header{.session_id = request.session_id, .volume_id = volume.id};
+    IoRequest header{.session_id = request.session_id, .volume_id = volume->id};
     header.operation = IoOperation::kRead;
     header.open_version = request.open_version;
     header.offset = piece.first_block * kBlockSize;
-    header.length = std::min(piece.block_count * kBlockSize, volume.size - header.offset);
+    header.length = std::min(piece.block_count * kBlockSize, volume->size - header.offset);
     const auto& home = map.get_slice(piece.key).home;
     if (!home ||
         context_.get_peer_link(home->shard)
@@ -345,8 +355,8 @@ void FlushCoordinator::finish_flush(const FlushRequest& request) {
   if (!request.is_barrier && !request.is_excluded_write) ++context_.metrics.flush_count;
   // The map does not say which blocks were damaged.
   if (status == IoStatus::kOk && request.blocks && volume != nullptr &&
-      volume->damage_version != 0) {
-    return verify_blocks(request, *volume);
+      (volume->damage_version != 0 || request.is_edge_unchecked)) {
+    return verify_blocks(request, /*reads_all_blocks=*/volume->damage_version != 0);
   }
   if (volume == nullptr || !volume->has_unreported_damage || request.blocks || request.is_barrier ||
       (status != IoStatus::kOk && status != IoStatus::kDataLost)) {

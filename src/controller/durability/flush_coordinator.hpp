@@ -35,6 +35,7 @@ struct FlushRequest {
   std::optional<BlockRange> blocks;  // If only these, and not the whole volume, must be covered.
   // `blocks` are of a write that waits only while another session is the volume's sole writer.
   bool is_excluded_write = false;
+  bool is_edge_unchecked = false;         // The first or the last of `blocks` may be damaged.
   bool is_barrier = false;                // See kIoBarrier.
   std::optional<FlushListing> listing{};  // Without it or `blocks`, the flush is a full one.
 };
@@ -49,6 +50,9 @@ class FlushCoordinator {
   void handle_request(const ReplyTarget& reply, const IoRequest& header, ByteSpan payload,
                       MapVersion map_version);
   void start_flush(const FlushRequest& request);
+  // Answers `request` with success if none of its blocks is damaged. Reads only the first and the
+  // last one unless `reads_all_blocks` is set.
+  void verify_blocks(const FlushRequest& request, bool reads_all_blocks = false);
   void handle_reply(const ShardFlushReply& reply);
   // Runs before anything else can start or advance a flush at the new version.
   void adopt_map();
@@ -81,8 +85,6 @@ class FlushCoordinator {
   void erase_flush(uint64_t tag);
   // Answers `request` with success, unless its volume has lost data or it is no longer allowed.
   void finish_flush(const FlushRequest& request);
-  // Answers `request` with success if none of its blocks is damaged.
-  void verify_blocks(const FlushRequest& request, const Volume& volume);
   [[nodiscard]] IoStatus check_access(const FlushRequest& request) const;
   [[nodiscard]] IoStatus check_flush(const FlushRequest& request) const;
   [[nodiscard]] bool is_battery_backed(const FlushRequest& request) const;

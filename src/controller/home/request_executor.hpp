@@ -87,7 +87,7 @@ class RequestExecutor {
   [[nodiscard]] std::optional<uint64_t> find_unwritable_extent(const Request& request) const;
   Outcome try_duplicate(Request& request);
   // Logs the completion record of a write whose blocks the log has already, and answers it.
-  void append_completion(Request& request, bool needs_flush);
+  void append_completion(Request& request, bool needs_flush, bool is_edge_unchecked = false);
   std::optional<Outcome> load_edge_blocks(Request& request, EdgeBlocks& edges);
   [[nodiscard]] bool is_allocating_trim(const Request& trim, const EdgeBlocks& edges) const;
   Outcome check_edge_block(Request& request);

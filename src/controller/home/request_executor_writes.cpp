@@ -263,13 +263,20 @@ RequestExecutor::Outcome RequestExecutor::try_duplicate(Request& request) {
   }
   // The original may have been committed to the caches, and an intent that is resumed does not know
   // of FUA.
-  append_completion(request, request.is_fua() && is_rule_enabled("flush_fua_duplicate"));
+  // A part cannot fail, so it may have stored its sectors in a damaged block.
+  const bool is_edge_unchecked = !request.is_aligned() && request.block_count > 1 &&
+                                 (request.header.flags & kIoCancel) == 0 &&
+                                 is_rule_enabled("verify_duplicate_edges");
+  append_completion(request, request.is_fua() && is_rule_enabled("flush_fua_duplicate"),
+                    is_edge_unchecked);
   return Outcome::kHandled;
 }
 
-void RequestExecutor::append_completion(Request& request, bool needs_flush) {
+void RequestExecutor::append_completion(Request& request, bool needs_flush,
+                                        bool is_edge_unchecked) {
   log_.append_without_data(make_request_header(request, 0)).state = {
       .reply = request.reply,
+      .is_edge_unchecked = is_edge_unchecked,
       .needs_flush = needs_flush,
       .request_block_count = static_cast<uint16_t>(request.block_count)};
   home_.shard.router.release_request(request);

@@ -170,12 +170,19 @@ void RecordCommitter::commit_record(LogRecord& record) {
     if (std::byte* body = home_.shard.router.send_reply(state.reply, IoStatus::kOk, 1)) {
       *body = std::byte{1};
     }
-  } else if (needs_flush) [[unlikely]] {
-    home_.shard.flush_coordinator.start_flush(
-        {state.reply, header.session_id, header.volume_id, get_map_version(header.version),
-         get_map_version(header.version), get_map_version(header.version),
-         BlockRange{header.volume_id, header.first_block, state.request_block_count},
-         /*is_excluded_write=*/!state.needs_flush});
+  } else if (needs_flush || state.is_edge_unchecked) [[unlikely]] {
+    const FlushRequest request{
+        state.reply,
+        header.session_id,
+        header.volume_id,
+        get_map_version(header.version),
+        get_map_version(header.version),
+        get_map_version(header.version),
+        BlockRange{header.volume_id, header.first_block, state.request_block_count},
+        /*is_excluded_write=*/!state.needs_flush,
+        state.is_edge_unchecked};
+    FlushCoordinator& coordinator = home_.shard.flush_coordinator;
+    needs_flush ? coordinator.start_flush(request) : coordinator.verify_blocks(request);
   } else {
     home_.shard.router.send_reply(state.reply,
                                   state.has_damaged_edge ? IoStatus::kDataLost : IoStatus::kOk);

@@ -69,24 +69,38 @@ TEST(DamagedBlock, SpanningWriteOverSomeOfItIsRefusedWithoutEffect) {
   }
 }
 
-TEST(DamagedBlock, SpanningWriteFailsIfTheDamageFollowsItsCheck) {
-  run_scenario({}, [](Scenario& scenario) {
-    scenario.write(0, kNextBlock);
-    const auto is_part =
-        match_frames(MessageType::kPartRequest, {}, scenario.get_home(kNextBlock).get_host());
-    FrameTrap& trap = scenario.add_trap([is_part](const Frame& frame) {
-      return is_part(frame) &&
-             load_value<PartHeader>(frame.body.data() + sizeof(IoRequest)).operation ==
-                 PartOperation::kLockAndApply;
-    });
-    const RequestPointer write = submit_across_slices(scenario, kWrite);
-    scenario.wait_for_trap(trap);
-    damage_cached_block(scenario, kNextBlock);
-    scenario.release_trap(trap);
-    expect_result(scenario, write, EIO);
-    scenario.write(0, kNextBlock);
-    scenario.finish_scenario();
+void damage_block_after_its_check(bool has_takeover, Scenario& scenario) {
+  scenario.write(0, kNextBlock);
+  const auto is_part =
+      match_frames(MessageType::kPartRequest, {}, scenario.get_home(kNextBlock).get_host());
+  FrameTrap& trap = scenario.add_trap([is_part](const Frame& frame) {
+    return is_part(frame) &&
+           load_value<PartHeader>(frame.body.data() + sizeof(IoRequest)).operation ==
+               PartOperation::kLockAndApply;
   });
+  const RequestPointer write = submit_across_slices(scenario, kWrite);
+  scenario.wait_for_trap(trap);
+  damage_cached_block(scenario, kNextBlock);
+  if (has_takeover) {
+    FrameTrap& reply_trap = scenario.add_trap(
+        match_frames(MessageType::kIoReply, scenario.get_home().get_host(), "host-1"));
+    scenario.release_trap(trap);
+    scenario.wait_for_trap(reply_trap);
+    scenario.get_home().kill();
+  } else {
+    scenario.release_trap(trap);
+  }
+  expect_result(scenario, write, EIO);
+  scenario.write(0, kNextBlock);
+  scenario.finish_scenario();
+}
+
+TEST(DamagedBlock, SpanningWriteFailsIfTheDamageFollowsItsCheck) {
+  run_scenario({}, std::bind_front(damage_block_after_its_check, false));
+}
+
+TEST(DamagedBlock, SpanningWriteFailsAgainAfterATakeover) {
+  run_scenario("verify_duplicate_edges", std::bind_front(damage_block_after_its_check, true));
 }
 
 TEST(DamagedBlock, RequestsAcrossItSucceedIfTheyDoNotNeedItsStoredVersion) {

@@ -158,15 +158,6 @@ void LoadThread::generate_write(Request& request) {
   if (has_equal_checksums_) history::equalize_checksums({request.buffer, request.plan.length});
 }
 
-void LoadThread::renew_write(BlockRequest& block_request) {
-  auto& request = static_cast<Request&>(block_request);
-  if (history_writer_ != nullptr) {
-    request.earlier_attempts.emplace_back(request.write_id, request.invocation_time);
-  }
-  request.invocation_time = read_clock();
-  generate_write(request);
-}
-
 void LoadThread::handle_completion(BlockRequest& block_request, int error) {
   finish_request(static_cast<Request&>(block_request),
                  error == 0 ? history::Outcome::kOk : history::Outcome::kUnknown, error);
@@ -244,21 +235,6 @@ void LoadThread::record_operation(Request& request, history::Outcome outcome, in
                                              .invocation_time = request.invocation_time.count(),
                                              .response_time = response_time};
   history::encode_operation(operation, runs_, history_buffer_);
-  // An earlier attempt must not take effect after the last one's acknowledgement. So each has a
-  // session of its own, which closes then.
-  for (const auto& [write_id, invocation_time] : std::exchange(request.earlier_attempts, {})) {
-    history::RecordedOperation attempt = operation;
-    attempt.outcome = history::Outcome::kUnknown;
-    attempt.session_id = attempt.write_id = write_id;
-    attempt.invocation_time = invocation_time.count();
-    history::encode_operation(attempt, {}, history_buffer_);
-    history::encode_operation({.kind = history::OperationKind::kCloseSession,
-                               .outcome = outcome,
-                               .session_id = write_id,
-                               .invocation_time = operation.invocation_time,
-                               .response_time = response_time},
-                              {}, history_buffer_);
-  }
   if (history_buffer_.size() < kHistoryBufferSize) return;
   history_writer_->append(history_buffer_);
   history_buffer_.clear();

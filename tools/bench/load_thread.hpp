@@ -38,7 +38,7 @@ struct Phase {
   uint64_t max_in_flight_bytes = 0;  // The last request may exceed it.
 };
 
-class LoadThread final : private LoadHandler {
+class LoadThread final : private CompletionHandler {
  public:
   // `origin` precedes every request. `history_writer` may be null.
   LoadThread(uint32_t thread_index, std::unique_ptr<Transport> transport, Verifier& verifier,
@@ -67,10 +67,8 @@ class LoadThread final : private LoadHandler {
     bool is_in_flight = false;
     ByteVector storage;
     std::vector<uint64_t> floors;
-    std::vector<std::pair<history::WriteId, Timestamp>> earlier_attempts;  // With invocation times.
   };
 
-  void renew_write(BlockRequest& block_request) override;
   void handle_completion(BlockRequest& block_request, int error) override;
   void generate_write(Request& request);
   void finish_request(Request& request, history::Outcome outcome, int error);

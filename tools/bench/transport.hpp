@@ -15,14 +15,6 @@
 
 namespace symblock::bench {
 
-// The handler of every request that a transport gets.
-class LoadHandler : public CompletionHandler {
- public:
-  // The unfinished write is about to be sent again, although it may have taken effect. It becomes
-  // a new write, with other data.
-  virtual void renew_write(BlockRequest& request) = 0;
-};
-
 // Used by one thread, which need not be the one that created it.
 class Transport {
  public:

@@ -9,7 +9,6 @@
 #include <cerrno>
 
 #include "base/files.hpp"
-#include "bench/transport.hpp"
 #include "io/sockets.hpp"
 
 namespace symblock::bench {
@@ -119,7 +118,6 @@ VhostDisk::Layout& VhostDisk::get_layout() const {
 Result<void> VhostDisk::connect() {
   Result<void> result = connect_socket(socket_path_).and_then([this](FileDescriptor socket) {
     socket_.emplace(std::move(socket));
-    renew_unfinished_writes();
     return set_up_device();
   });
   if (!result) {
@@ -272,18 +270,6 @@ void VhostDisk::add_command(uint16_t head, RequestType type) {
                               static_cast<uint32_t>(count * sizeof(vring_desc)),
                               VRING_DESC_F_INDIRECT, 0};
   layout.available_heads[available_index_++ % kRingSize] = head;
-}
-
-// The server will repeat them, and a history must show each attempt that can take effect.
-void VhostDisk::renew_unfinished_writes() {
-  receive_completions();
-  for (uint16_t head = 0; head < kRingSize; ++head) {
-    BlockRequest* request = slots_[head].request;
-    if (request == nullptr || get_layout().commands[head].header.type != VIRTIO_BLK_T_OUT) continue;
-    static_cast<LoadHandler*>(request->handler)->renew_write(*request);
-    store_bytes(&memory_->get_bytes()[slots_[head].buffer_offset],
-                {request->buffer, request->length});
-  }
 }
 
 void VhostDisk::receive_completions() {

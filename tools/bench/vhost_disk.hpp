@@ -24,7 +24,6 @@ class VhostDisk {
   ~VhostDisk();
 
   // Blocks until the server has opened the volume. Unfinished requests continue, as with QEMU.
-  // Their handlers are LoadHandlers.
   Result<void> connect();
   [[nodiscard]] bool is_connected() const { return socket_.has_value(); }
 
@@ -48,7 +47,6 @@ class VhostDisk {
   [[nodiscard]] Layout& get_layout() const;
   std::optional<uint64_t> allocate_buffer(uint64_t length);
   void add_command(uint16_t head, RequestType type);
-  void renew_unfinished_writes();
   void receive_completions();
   void finish_command(uint16_t head);
 

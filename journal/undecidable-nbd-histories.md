@@ -1,4 +1,4 @@
-# Two NBD histories that no server can decide
+# NBD histories that no server can decide
 
 The property is that a write never replaces one that was submitted after its writer had ended, or had given it up. A server can only
 enforce that from what it observes: the bytes on its sockets, their acknowledgements, the ends of the streams, and the times of all those.
@@ -43,8 +43,28 @@ Release 0.4.0 lacked that wait. No wait can cover a write that is still in the p
 **Choice.** History 2 is what NBD's multi-connection flag promises, so a plain export name executes A. A pinned name gives up that flag: it has one
 writing connection, so history 2 cannot occur, and A is refused. A proxy that passes on the end of its client's stream before the write is challenged is covered with either name.
 
+## A write that is repeated
+
+A server receives write A on a connection and applies it. The connection ends before the reply reaches the client, as when the server crashes. Another host reads A,
+and completes write B. A new connection then brings a write with the same range, data and cookie.
+
+| History | What the client did | Correct outcome |
+|---|---|---|
+| 1 | It kept A pending, reconnected and sent it again. | A has taken effect already, so the block has B's data. |
+| 2 | It failed A, or was restarted. After B had completed, its application wrote the same data again. | The block has A's data. |
+
+A cookie only matches a reply to a request of one connection, and clients reuse it: QEMU derives it from the index of a request slot. NBD has no flag for a repetition.
+A pinned name does not separate the histories: it names an attachment, which the client of history 2 keeps. Nor does it help to know that no reply was sent, which holds in both.
+A server could fail the second write in both histories, but a failed write in history 2 is an I/O error without a fault, and needs a durable record of every unanswered write's data.
+
+**Choice.** The write is applied. Dropping it in history 2 would lose an acknowledged write. Applying it in history 1 matters only if two writes of one block were unanswered at once.
+
+The same two histories exist for NVMe, with a second path in place of the new connection. A command's ID belongs to its queue, and no field marks a retry.
+vhost-user differs because its server [keeps state in the guest's process](vhost-repeated-write.md).
+
 ## Tests
 
 `test_write_before_a_disconnect_request_replaces_none_of_a_new_queue` is history 1 of `DISC`, and
 `test_challenged_write_before_a_disconnect_request_is_dropped_after_a_close` is history 2.
 `test_write_that_a_proxy_delays_replaces_no_later_write` has the proxy.
+`test_repeated_nbd_write_takes_effect_once` and `test_repeated_nvme_write_takes_effect_once` are history 1 of the repetition, and are expected to fail.

@@ -63,7 +63,7 @@ With 40 restarts of the agent under 992,000 requests to 4 MiB, no request failed
 a read saw it, an overlapping write replaced it, and its repetition replaced that one. Both writes were concurrent, and the repeated one was acknowledged last.
 An NBD client's repetition does the same, but the NBD initiator reports an error instead of repeating. Applying it only once would need request IDs that outlast a session.
 Excusing those violations in the test failed, because the same cause also shows as other kinds. The initiator now gives a repeated write new data, and records both attempts.
-The same run, with 38 restarts and 829,000 requests, then had no violation.
+The same run, with 38 restarts and 829,000 requests, then had no violation. That only hid the bug, which [0.5.0 fixes](vhost-repeated-write.md).
 
 That repetition replaces no later write: it ends before the guest sees its status, so every write that it replaces was concurrent with it.
 

@@ -47,6 +47,7 @@ enum class RequestType : uint8_t {
 
 struct BlockRequest;
 class Writer;
+struct WriteReceipt;
 
 class CompletionHandler {
  public:
@@ -60,6 +61,7 @@ class CompletionHandler {
   //   EIO        The data was lost or repeatedly failed its checksum, or open_version is too old.
   //   EINVAL     A controller refused the request.
   //   ECANCELED  The request's writer has ended. An earlier attempt may have been applied.
+  //   ENOENT     The request of a lookup was not applied.
   virtual void handle_completion(BlockRequest& request, int error) = 0;
 };
 
@@ -74,6 +76,13 @@ struct BlockRequest {
   std::byte* buffer = nullptr;  // Any alignment. A write only reads it.
   CompletionHandler* handler = nullptr;
   Writer* writer = nullptr;  // Of a write or a trim. Null stands for the process.
+  // Of a write or a trim of up to kMaxRequestSize. Its state gets the request ID before the first
+  // attempt, and the outcome before the watermark passes that ID.
+  WriteReceipt* receipt = nullptr;
+  // If not 0, such a request is a lookup (wire/write_lookup.hpp), and changes no block. It
+  // completes as a duplicate of this request of a closed session would, or with ENOENT.
+  SessionId lookup_session_id = 0;
+  uint64_t lookup_request_id = 0;
   // A query ends early instead of examining more extents that may hold data. With 0 it uses no
   // buffer.
   uint32_t max_examined_extent_count = UINT32_MAX;

@@ -13,6 +13,7 @@
 #include "client/request_id_allocator.hpp"
 #include "client/router.hpp"
 #include "client/volume_limiter.hpp"
+#include "client/write_receipt.hpp"
 #include "map/snapshot_table.hpp"
 
 namespace symblock {
@@ -32,6 +33,15 @@ uint64_t get_shared_window_size(const ClientOptions& options) {
 bool is_library_session(const ClusterMap& map, SessionId id) {
   const Session* session = map.find_session(id);
   return session != nullptr && session->library_id != 0;
+}
+
+void update_receipt(const BlockRequest& request, uint64_t state) {
+  if (request.receipt != nullptr) request.receipt->store_state(state);
+}
+
+uint64_t get_final_state(int error) {
+  if (error == ECANCELED || error == ESHUTDOWN) return WriteReceipt::kUnapplied;
+  return error == 0 ? WriteReceipt::kApplied : WriteReceipt::kFailed;
 }
 
 }  // namespace
@@ -201,6 +211,7 @@ class Client::Implementation final : private RouterHandler,
 
   bool try_assign_id(ClientOperation& operation) {
     operation.request_id = request_ids_.try_allocate_id(operation.request->volume.id);
+    update_receipt(*operation.request, operation.request_id);
     return operation.request_id != 0;
   }
 
@@ -274,6 +285,7 @@ class Client::Implementation final : private RouterHandler,
   }
 
   void handle_unconfirmed_write(ClientOperation& operation) {
+    if (operation.is_lookup) return finish_operation(operation, ENOENT);
     if (Router::is_writer_ended(operation)) return finish_operation(operation, ECANCELED);
     if (!router_.repeat_unconfirmed_write(operation) || !is_rule_enabled("retire_id_windows"))
       return;
@@ -288,12 +300,13 @@ class Client::Implementation final : private RouterHandler,
   void fail_operation(ClientOperation& operation, uint8_t error) {
     const bool is_write = operation.type == IoOperation::kWrite ||
                           (operation.type == IoOperation::kTrim && error == ENOSPC);
-    if (!is_write || operation.attempt_count == 1 || operation.deferred_error != 0 ||
-        !is_rule_enabled("client.cancel_failed_writes")) {
+    if (!is_write || operation.is_lookup || operation.attempt_count == 1 ||
+        operation.deferred_error != 0 || !is_rule_enabled("client.cancel_failed_writes")) {
       return finish_operation(operation, error);
     }
     record_probe("client.write_cancelled");
     operation.deferred_error = error;
+    update_receipt(*operation.request, WriteReceipt::kCancelling);
     router_.retry(operation);
   }
 
@@ -380,6 +393,8 @@ class Client::Implementation final : private RouterHandler,
     BlockRequest& request = *std::exchange(operation.request, nullptr);
     if (operation.is_mutation()) {
       flush_tracker_.record_write(request.volume.id, operation.offset, operation.length);
+      // A closed session sends no further watermark, so a lookup still finds the outcome.
+      if (!router_.is_session_closed()) update_receipt(request, get_final_state(error));
     } else if (operation.flush_scope != nullptr) {
       if (error == 0)
         flush_tracker_.finish_flush(*operation.flush_scope, operation.sent_map_version);

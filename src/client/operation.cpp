@@ -65,11 +65,12 @@ TokenExchange& get_token_exchange(const ClientOperation& operation) {
 
 void plan_operation(BlockRequest& request, uint64_t position, ClientOperation& operation) {
   operation.request = &request;
+  operation.is_lookup = request.lookup_session_id != 0;
   operation.offset = request.offset + position;
   const uint64_t remaining_length = request.length - position;
   switch (request.type) {
     case RequestType::kWrite:
-      operation.type = IoOperation::kWrite;
+      operation.type = operation.is_lookup ? IoOperation::kTrim : IoOperation::kWrite;
       operation.length = static_cast<uint32_t>(remaining_length);
       break;
     case RequestType::kTrim:

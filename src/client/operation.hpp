@@ -9,6 +9,7 @@
 #include "block/record.hpp"
 #include "client/block_request.hpp"
 #include "wire/request_range.hpp"
+#include "wire/write_lookup.hpp"
 
 namespace symblock {
 
@@ -32,6 +33,7 @@ struct ClientOperation : OperationHook {
   uint8_t damaged_reply_count = 0;  // Replies with a block that is marked as damaged.
   uint8_t deferred_error = 0;       // The errno value of a failed write that is being cancelled.
   bool is_barrier = false;
+  bool is_lookup = false;
 
   // Set only by Router.
   uint32_t attempt_count = 0;
@@ -53,6 +55,7 @@ struct ClientOperation : OperationHook {
            type == IoOperation::kListExtents || type == IoOperation::kAcquireTokens;
   }
   [[nodiscard]] uint16_t get_flags() const {
+    if (is_lookup) return kIoLookup | kIoCancel | (request->is_fua ? kIoFua : 0);
     if (deferred_error != 0) return kIoCancel;
     if (is_barrier) return kIoBarrier;
     // The extents that a trim skips must be empty on two disks.

@@ -17,6 +17,10 @@ bool Router::is_writer_ended(const ClientOperation& operation) {
 }
 
 void Router::add_evidence(const ClientOperation& operation, IoRequest& header) {
+  if (operation.is_lookup) [[unlikely]] {
+    return set_lookup_key(header, operation.request->lookup_session_id,
+                          operation.request->lookup_request_id);
+  }
   const Writer* writer = operation.request->writer;
   header.writer_id =
       writer != nullptr && is_rule_enabled("identify_writers") ? writer->get_id() : writer_id_;

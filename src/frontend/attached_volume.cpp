@@ -28,7 +28,8 @@ AttachedVolume::AttachedVolume(ClusterAccess& cluster, RequestMetrics& metrics, 
            .export_name = target_.export_name,
            .is_writable = target_.is_writable,
            .cut_version = target_.volume.cut_version,
-           .finished_version = target_.is_ordered ? ConnectionOrder::kInitialFinishedVersion : 0})),
+           .finished_version = target_.is_ordered ? ConnectionOrder::kInitialFinishedVersion : 0,
+           .retentions = std::vector<SessionRetention>(target_.retains_session ? 1 : 0)})),
       is_pinned_(is_pinned_name(target_.export_name)),
       ping_deadline_(session_.context.reactor.get_time() + kMaxPingWait) {
   if (target_.is_writable) session_.client.connect_all();
@@ -149,6 +150,19 @@ NewestGuest AttachedVolume::get_newest_guest() const {
   const MapPointer map = session_.context.store.get_map();
   const Volume* volume = map->find_volume(target_.volume.id);
   return volume != nullptr ? volume->newest_guest : NewestGuest();
+}
+
+bool AttachedVolume::supports_lookups() const {
+  return session_.context.store.get_map()->settings.cluster_version >= kClusterVersion5;
+}
+
+void AttachedVolume::update_retentions(AttachmentId resolved_id) {
+  const MapPointer map = session_.context.store.get_map();
+  const Attachment* attachment = map->find_attachment(attachment_id_);
+  if (attachment == nullptr || !target_.retains_session) return;
+  if (resolved_id != 0 || attachment->retentions.empty()) {
+    session_.attachments.record_retention_change({attachment_id_, resolved_id});
+  }
 }
 
 bool AttachedVolume::is_first_write_recorded() {

@@ -23,7 +23,8 @@ class AttachedVolume final : private CompletionHandler {
     std::string export_name;  // As the client sent it.
     VolumeHandle volume;
     bool is_writable = false;
-    bool is_ordered = false;  // The connection will be a ConnectionOrder::Member.
+    bool is_ordered = false;       // The connection will be a ConnectionOrder::Member.
+    bool retains_session = false;  // Its successor may look up its writes.
   };
 
   enum class CloseReason : uint8_t {
@@ -71,6 +72,12 @@ class AttachedVolume final : private CompletionHandler {
   bool record_guest();
   [[nodiscard]] NewestGuest get_newest_guest() const;
   [[nodiscard]] AttachmentId get_attachment_id() const { return attachment_id_; }
+  [[nodiscard]] SessionId get_session_id() const { return session_.client.get_session_id(); }
+  // Whether the cluster's version allows lookups and retentions.
+  [[nodiscard]] bool supports_lookups() const;
+  // Ends the retention of the connection `resolved_id`, unless that is 0. Also adds this one's, if
+  // it has opened before cluster version 5.
+  void update_retentions(AttachmentId resolved_id);
 
   // For a client that waits for all its requests in order to stop.
   void release_throttled_requests() { session_.client.release_throttled_requests(*writer_); }

@@ -40,6 +40,11 @@ void AttachmentRecorder::record_progress(WriteProgress progress) {
   send_update();
 }
 
+void AttachmentRecorder::record_retention_change(RetentionChange change) {
+  add_event().retention_changes.push_back(change);
+  send_update();
+}
+
 bool AttachmentRecorder::has_pending_progress() const {
   return std::ranges::any_of(batches_,
                              [](const Batch& batch) { return !batch.update.progress.empty(); });

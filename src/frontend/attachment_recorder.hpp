@@ -20,6 +20,7 @@ class AttachmentRecorder {
   // Once this is false, the store's map has the outcome of the two calls above.
   [[nodiscard]] bool is_pending(AttachmentId id) const { return pending_ids_.contains(id); }
   void record_progress(WriteProgress progress);
+  void record_retention_change(RetentionChange change);
   void record_interruption(AttachmentId id);
   void record_close(AttachmentId id);
 

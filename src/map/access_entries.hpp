@@ -85,6 +85,13 @@ using AttachmentId = uint64_t;  // Random.
 
 enum class AttachmentProtocol : uint8_t { kNbd };
 
+// The homes keep the completion records of this session after its close
+// (map/retained_sessions.hpp).
+struct SessionRetention {
+  AttachmentId attachment_id = 0;  // Of the connection whose writes may be repeated.
+  SessionId session_id = 0;
+};
+
 // A client's connection, or the mark of interrupted ones (map/attachments.hpp).
 struct Attachment {
   AttachmentId id = 0;
@@ -108,6 +115,8 @@ struct Attachment {
   // connections to the volume have finished the writes that precede attachments of this version.
   MapVersion finished_version = 0;
   MapVersion report_version = 0;  // The map version that last stored finished_version.
+  // Of a vhost-user connection and of the marks that were merged into it, oldest first.
+  std::vector<SessionRetention> retentions{};
 };
 
 }  // namespace symblock

@@ -22,6 +22,36 @@ bool has_write_progress(const ClusterMap& map) {
   return map.settings.cluster_version >= kClusterVersion5;
 }
 
+void add_retentions(Attachment& attachment, std::span<const SessionRetention> added) {
+  std::vector<SessionRetention>& retentions = attachment.retentions;
+  retentions.insert(retentions.begin(), added.begin(), added.end());
+  if (retentions.size() > kMaxRetentionCount) {
+    retentions.erase(retentions.begin(), retentions.end() - kMaxRetentionCount);
+  }
+}
+
+void retain_own_session(const ClusterMap& map, Attachment& attachment) {
+  if (map.settings.cluster_version >= kClusterVersion5 && attachment.retentions.empty()) {
+    attachment.retentions.push_back({attachment.id, attachment.session_id});
+  }
+}
+
+void change_retentions(MapEditor& editor, Attachment own, AttachmentId resolved_id) {
+  if (own.retentions.empty()) {
+    retain_own_session(editor.get_map(), own);
+    if (!own.retentions.empty()) editor.put_attachment(own);
+  }
+  if (resolved_id == own.id) return;
+  for (const Attachment* other : list_attachments(editor.get_map(), own.volume_id)) {
+    const auto position =
+        std::ranges::find(other->retentions, resolved_id, &SessionRetention::attachment_id);
+    if (other->host_id != own.host_id || position == other->retentions.end()) continue;
+    Attachment changed = *other;
+    changed.retentions.erase(changed.retentions.begin() + (position - other->retentions.begin()));
+    return editor.put_attachment(changed);
+  }
+}
+
 // A host must not reserve a name by which it could not open the volume.
 bool is_export_allowed(const ClusterMap& map, HostId host_id, const Attachment& attachment) {
   const Volume* volume = map.find_live_volume(attachment.volume_id);
@@ -65,6 +95,7 @@ bool absorb_mark(MapEditor& editor, Attachment& attachment) {
   });
   if (mark == others.end()) return false;
   attachment.first_version = get_open_version(*mark);
+  add_retentions(attachment, (*mark).retentions);
   editor.erase_attachment((*mark).id);
   return true;
 }
@@ -99,6 +130,7 @@ void add_attachments(MapEditor& editor, const Session& session,
                      .protocol = attachment.protocol,
                      .cut_version = attachment.cut_version,
                      .finished_version = has_write_progress(map) ? attachment.finished_version : 0};
+    if (!attachment.retentions.empty()) retain_own_session(map, entry);
     if (map.attachments->size() < kMaxAttachmentCount) {
       ++host_count;
     } else if (!absorb_mark(editor, entry)) {
@@ -131,6 +163,7 @@ void merge_marks(MapEditor& editor, std::span<const Attachment> ended) {
     if (position == marks.end() || position->second.id == id) continue;
     Attachment& mark = position->second;
     mark.first_version = std::min(get_open_version(mark), get_open_version(other));
+    add_retentions(mark, other.retentions);
     changed_marks.emplace(mark.id, &mark);
     erased_ids.push_back(id);
   }
@@ -327,6 +360,9 @@ Result<void> update_attachments(MapEditor& editor, SessionId session_id,
         finished_version == 0 ? 0 : std::max(attachment.finished_version, finished_version);
     attachment.report_version = map.version;
     editor.put_attachment(attachment);
+  }
+  for (const auto& [id, resolved_id] : update.retention_changes) {
+    if (is_own(id)) change_retentions(editor, *map.find_attachment(id), resolved_id);
   }
   std::vector<AttachmentId> interrupted_ids = update.interrupted_ids;
   for (const AttachmentId id : update.closed_ids | std::views::filter(is_own)) {

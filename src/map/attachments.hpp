@@ -20,11 +20,22 @@ struct WriteProgress {
   MapVersion finished_version = 0;
 };
 
+// The connection `id` gets a retention of its session if it has none. It has resolved the writes of
+// the connection `resolved_id`, whose retention ends. Before cluster version 5 it is ignored.
+struct RetentionChange {
+  AttachmentId id = 0;
+  AttachmentId resolved_id = 0;
+};
+
+// Of one attachment. A further retention replaces the oldest.
+inline constexpr size_t kMaxRetentionCount = 32;
+
 // What has happened to one session's connections. An ID that is not the session's is ignored.
 struct AttachmentUpdate {
   // Only id, volume_id, export_name, is_writable, protocol, cut_version and finished_version are
   // used. One is skipped if the host lacks that access, if the name is not the volume's or the
-  // snapshot's for that host, or if it would exceed a limit.
+  // snapshot's for that host, or if it would exceed a limit. With any `retentions`, it retains the
+  // session.
   std::vector<Attachment> opened;
   // Each is about to write. With a pinned name, it supersedes that name's older attachments.
   // Otherwise it becomes Volume::newest_guest.
@@ -32,6 +43,7 @@ struct AttachmentUpdate {
   std::vector<AttachmentId> closed_ids;       // The client has sent NBD_CMD_DISC.
   std::vector<AttachmentId> interrupted_ids;  // The connection has ended in any other way.
   std::vector<WriteProgress> progress{};
+  std::vector<RetentionChange> retention_changes{};
 };
 
 // Whether the attachment is a mark: its connection has ended, and its client may reconnect.

@@ -145,7 +145,7 @@ bool PoolIndex::apply_operation(uint64_t sequence, const LogOperation& operation
       return apply_state(operation, payload);
     case OperationType::kAddCompletion: {
       const auto completion = consume_value<StoredCompletion>(payload);
-      if (completion && !is_session_closed(completion->session_id)) {
+      if (completion && !is_session_expired(completion->session_id)) {
         completions_.add({.volume_id = operation.address.volume_id,
                           .first_block = operation.address.block_index,
                           .session_id = completion->session_id,
@@ -353,7 +353,7 @@ void PoolIndex::discard_pending_states() {
 }
 
 void PoolIndex::set_map(MapPointer map) {
-  const bool have_sessions_changed = map_ == nullptr || map_->sessions != map->sessions;
+  const bool may_have_expired_sessions = retained_sessions_.handle_map(*map, map_.get());
   if (map_ == nullptr || map_->volumes != map->volumes) {
     map->volumes->for_each_change(find_table(map_.get(), &ClusterMap::volumes),
                                   [this](VolumeId /*id*/, const Volume* volume) {
@@ -368,8 +368,8 @@ void PoolIndex::set_map(MapPointer map) {
   prune_version_ = std::max(prune_version_, map->settings.parent_prune_version);
   map_ = std::move(map);
   cache_.set_map(*map_);
-  if (have_sessions_changed) {
-    completions_.erase_sessions([this](SessionId id) { return is_session_closed(id); });
+  if (may_have_expired_sessions) {
+    completions_.erase_sessions([this](SessionId id) { return is_session_expired(id); });
   }
 }
 
@@ -420,9 +420,8 @@ bool PoolIndex::is_volume_deleted(const BlockAddress& address) const {
           !is_rule_enabled("pool.keep_purged_parent"));
 }
 
-bool PoolIndex::is_session_closed(SessionId id) const {
-  return map_ != nullptr && get_opening_version(id) <= map_->version &&
-         map_->find_session(id) == nullptr;
+bool PoolIndex::is_session_expired(SessionId id) const {
+  return map_ != nullptr && retained_sessions_.is_session_expired(*map_, id);
 }
 
 }  // namespace symblock::pool

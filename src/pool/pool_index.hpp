@@ -5,6 +5,7 @@
 
 #include "block/completion_table.hpp"
 #include "map/cluster_map.hpp"
+#include "map/retained_sessions.hpp"
 #include "map/shutdown_markers.hpp"
 #include "pool/disk_access.hpp"
 #include "pool/extent_cache.hpp"
@@ -126,11 +127,12 @@ class PoolIndex : private CompletionTable::Storage {
   void erase_markers(Replica& replica);
   // Calls `edit(CachedExtent&)` while the extent of `address` is pinned.
   void edit_extent(uint32_t base_index, const BlockAddress& address, auto&& edit);
-  [[nodiscard]] bool is_session_closed(SessionId id) const;
+  [[nodiscard]] bool is_session_expired(SessionId id) const;
 
   SegmentTable& segments_;
   ExtentCache cache_;
   MapPointer map_;
+  RetainedSessions retained_sessions_;
   uint64_t deleted_volume_count_ = 0;
   MapVersion prune_version_ = 0;
   std::map<uint32_t, Replica> replicas_;

@@ -225,7 +225,9 @@ Result<void> Device::start_queue(DeviceQueue& queue, uint32_t index) {
   if (queue.size == 0 || (inflight_table_ && entries == nullptr)) {
     return make_error(EPROTO, "queue {} has no size, or is not in the in-flight table", index);
   }
-  queue.ring.emplace(memory_, queue.size, has_feature(VIRTIO_RING_F_EVENT_IDX), entries);
+  const std::shared_ptr<ReceiptTable> receipts = get_receipts();
+  queue.ring.emplace(memory_, queue.size, has_feature(VIRTIO_RING_F_EVENT_IDX), entries,
+                     receipts ? &receipts->get_queues()[index] : nullptr);
   has_ever_started_ = true;
   return queue.ring->map_rings(queue.addresses)
       .and_then([&] { return queue.ring->recover_state(queue.base_index, disk_tag_); })

@@ -54,6 +54,10 @@ class Device {
   GuestState& get_guest_state() {
     return inflight_table_ ? inflight_table_->get_guest_state() : initial_guest_state_;
   }
+  // Returns null without an in-flight table, or with one of 0.4.0.
+  [[nodiscard]] std::shared_ptr<ReceiptTable> get_receipts() const {
+    return inflight_table_ ? inflight_table_->get_receipts() : nullptr;
+  }
   // Whether the queue may take another request.
   [[nodiscard]] bool can_take_request(const DeviceQueue& queue) const;
   // A driver that cannot flush expects each write to be durable.

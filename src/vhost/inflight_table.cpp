@@ -37,7 +37,38 @@ Result<void> check_disk_identity(const FileDescriptor& file, const InflightHeade
                     disk.volume_id);
 }
 
+// The ReceiptTable's attachment ID, with padding.
+constexpr uint64_t kReceiptHeaderSize = 64;
+
+uint64_t compute_receipt_offset(uint16_t queue_count) {
+  const uint64_t end = InflightTable::compute_file_size(queue_count) + sizeof(VolumeLineage);
+  return (end / kReceiptHeaderSize + 1) * kReceiptHeaderSize;
+}
+
 }  // namespace
+
+uint64_t ReceiptTable::compute_size(uint16_t queue_count) {
+  return kReceiptHeaderSize + queue_count * sizeof(QueueReceipts);
+}
+
+std::shared_ptr<ReceiptTable> ReceiptTable::open_file(const FileDescriptor& file, uint64_t offset,
+                                                      uint16_t queue_count) {
+  auto table = std::make_shared<ReceiptTable>();
+  auto mapping = SharedMapping::create(file, {.size = compute_size(queue_count), .offset = offset},
+                                       table->fault_flag_);
+  if (!mapping) return nullptr;
+  table->mapping_ = std::move(*mapping);
+  return table;
+}
+
+std::span<QueueReceipts> ReceiptTable::get_queues() const {
+  const MutableByteSpan bytes = mapping_->get_bytes().subspan(kReceiptHeaderSize);
+  return {reinterpret_cast<QueueReceipts*>(bytes.data()), bytes.size() / sizeof(QueueReceipts)};
+}
+
+uint64_t& ReceiptTable::get_attachment_id() const {
+  return *reinterpret_cast<uint64_t*>(mapping_->get_bytes().data());
+}
 
 uint64_t InflightTable::compute_file_size(uint16_t queue_count) {
   return sizeof(InflightHeader) + queue_count * sizeof(InflightEntries);
@@ -50,7 +81,9 @@ Result<FileDescriptor> InflightTable::create_file(const DiskIdentity& disk, uint
   const InflightHeader header{.cluster_id = disk.cluster_id, .volume_id = disk.volume_id};
   ByteVector bytes(compute_file_size(queue_count));
   append_value(bytes, disk.lineage);
-  auto file = create_sealed_memory_file("symblock-inflight", bytes.size());
+  auto file =
+      create_sealed_memory_file("symblock-inflight", compute_receipt_offset(queue_count) +
+                                                         ReceiptTable::compute_size(queue_count));
   store_value(bytes.data(), header);
   for (uint16_t index = 0; index < queue_count; ++index) {
     store_value(&bytes[compute_file_size(index)], kEntryUnstarted);
@@ -79,7 +112,10 @@ Result<InflightTable> InflightTable::open_file(const FileDescriptor& file,
       !checked && is_rule_enabled("vhost.check_disk_identity")) {
     return tl::unexpected(checked.error());
   }
-  return InflightTable(std::move(*mapping));
+  return InflightTable(
+      std::move(*mapping),
+      ReceiptTable::open_file(file, compute_receipt_offset(description.queue_count),
+                              description.queue_count));
 }
 
 GuestState& InflightTable::get_guest_state() const {

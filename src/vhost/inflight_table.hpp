@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "base/types.hpp"
+#include "client/write_receipt.hpp"
 #include "map/volume_entries.hpp"
 #include "vhost/shared_mapping.hpp"
 
@@ -47,9 +48,30 @@ inline constexpr InflightEntry kEntryUsed = 2 << 16;
 // The first entry of a queue that no server has started with this table.
 inline constexpr InflightEntry kEntryUnstarted = 4 << 16;
 
+// One per head descriptor, for the last write or trim that was submitted for it.
+using QueueReceipts = std::array<WriteReceipt, kMaxQueueSize>;
+
+// The end of the file. A write's receipt changes until it completes, also after its connection.
+class ReceiptTable {
+ public:
+  static uint64_t compute_size(uint16_t queue_count);
+  // Returns null if the file ends at `offset` or earlier, as one of 0.4.0 does.
+  static std::shared_ptr<ReceiptTable> open_file(const FileDescriptor& file, uint64_t offset,
+                                                 uint16_t queue_count);
+
+  [[nodiscard]] std::span<QueueReceipts> get_queues() const;
+  // The attachment of the last connection that has used the table with an open volume, or 0.
+  [[nodiscard]] uint64_t& get_attachment_id() const;
+
+ private:
+  FaultFlag fault_flag_;  // A truncated table reads as zeros, which are no receipts.
+  std::unique_ptr<SharedMapping> mapping_;
+};
+
 class InflightTable {
  public:
-  // The size that the front end knows. The VolumeLineage follows it, except in files of 0.4.0.
+  // The size that the front end knows. The VolumeLineage and the ReceiptTable follow it, except in
+  // files of 0.4.0.
   static uint64_t compute_file_size(uint16_t queue_count);
   static Result<FileDescriptor> create_file(const DiskIdentity& disk, uint16_t queue_count);
   // Fails if the file was created for another disk.
@@ -60,11 +82,15 @@ class InflightTable {
   // Returns null if the table has fewer queues.
   [[nodiscard]] InflightEntries* find_entries(uint32_t queue_index) const;
   [[nodiscard]] GuestState& get_guest_state() const;
+  // May return null.
+  [[nodiscard]] const std::shared_ptr<ReceiptTable>& get_receipts() const { return receipts_; }
 
  private:
-  explicit InflightTable(std::unique_ptr<SharedMapping> mapping) : mapping_(std::move(mapping)) {}
+  InflightTable(std::unique_ptr<SharedMapping> mapping, std::shared_ptr<ReceiptTable> receipts)
+      : mapping_(std::move(mapping)), receipts_(std::move(receipts)) {}
 
   std::unique_ptr<SharedMapping> mapping_;
+  std::shared_ptr<ReceiptTable> receipts_;
 };
 
 }  // namespace symblock::vhost

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <ranges>
 
+#include "base/test_hooks.hpp"
 #include "vhost/successor_check.hpp"
 
 namespace symblock::vhost {
@@ -28,6 +30,32 @@ QueueExecutor::QueueExecutor(Reactor& reactor, Device& device, ClusterAccess& cl
       account_{.volume_id = static_cast<VolumeId>(device.get_disk().volume_id)},
       schedule_(std::move(schedule)) {
   volume_.create_writer(*this);
+  adopt_receipts();
+}
+
+// The device replaces its table only while it has no request.
+void QueueExecutor::adopt_receipts() {
+  if (std::exchange(receipts_, device_->get_receipts()) == receipts_ || receipts_ == nullptr)
+    return;
+  const AttachmentId own_id = volume_.get_attachment_id();
+  const AttachmentId previous_id = std::exchange(receipts_->get_attachment_id(), own_id);
+  if (previous_id == 0 || previous_id == own_id) return;
+  previous_attachment_id_ = previous_id;
+  has_updated_retentions_ = false;
+}
+
+void QueueExecutor::update_retentions() {
+  if (has_updated_retentions_ || !volume_.supports_lookups()) return;
+  const auto needs_lookup = [session_id = volume_.get_session_id()](const WriteReceipt& receipt) {
+    return receipt.session_id != 0 && receipt.session_id != session_id &&
+           WriteReceipt::is_request_id(receipt.state);
+  };
+  if (receipts_ != nullptr &&
+      std::ranges::any_of(std::views::join(receipts_->get_queues()), needs_lookup)) {
+    return;
+  }
+  volume_.update_retentions(previous_attachment_id_);
+  has_updated_retentions_ = true;
 }
 
 QueueExecutor::~QueueExecutor() {
@@ -86,7 +114,8 @@ bool QueueExecutor::start_request(DeviceQueue& queue) {
     return true;
   }
   if (!is_size_known(command)) return false;
-  if (is_write_or_trim(command.type) && !admit_write(queue)) return false;
+  if (is_write_or_trim(command.type) && (is_still_submitted(queue) || !admit_write(queue)))
+    return false;
   pool_.set_rate_limit_state(account_, volume_.get_rate_limit_state());
   // The size also accounts for the copy of the segments.
   auto* request = static_cast<GuestRequest*>(pool_.acquire_request(
@@ -111,11 +140,70 @@ bool QueueExecutor::start_request(DeviceQueue& queue) {
   request->length = command.length;
   request->is_fua = device_->is_write_through() && is_write_or_trim(command.type);
   request->start_time = reactor_.get_time();
+  request->receipt = nullptr;
+  request->lookup_session_id = 0;
   queue.ring->take_chain(chain_.head);
-  if (const Result<void> submission = volume_.submit(*request); !submission) {
-    finish_request(*request, submission.error().code);
+  // A longer trim has many request IDs.
+  if (is_write_or_trim(command.type) && command.length <= kMaxRequestSize &&
+      queue.ring->find_receipt(chain_.head) != nullptr) {
+    resume_write(*request);
+  } else {
+    submit_request(*request);
   }
   return true;
+}
+
+bool QueueExecutor::is_still_submitted(const DeviceQueue& queue) const {
+  if (!queue.ring->has_recovered_chains()) [[likely]]
+    return false;
+  const WriteReceipt* receipt = queue.ring->find_receipt(chain_.head);
+  return receipt != nullptr && receipt->session_id == volume_.get_session_id() &&
+         receipt->state < WriteReceipt::kFailed;
+}
+
+void QueueExecutor::resume_write(GuestRequest& request) {
+  const WriteReceipt& receipt = *request.queue->ring->find_receipt(request.head);
+  const SessionId session_id = receipt.session_id;
+  if (session_id == 0 || !is_rule_enabled("vhost.use_receipts")) [[likely]] {
+    return submit_write(request);
+  }
+  const uint64_t state = receipt.state;
+  if (state >= WriteReceipt::kCancelling) {
+    return finish_request(request, state == WriteReceipt::kApplied ? 0 : EIO);
+  }
+  if (state == WriteReceipt::kUnapplied || !volume_.supports_lookups())
+    return submit_write(request);
+  request.lookup_session_id = session_id;
+  request.lookup_request_id = state;
+  submit_request(request);
+}
+
+void QueueExecutor::submit_write(GuestRequest& request) {
+  request.receipt = request.queue->ring->find_receipt(request.head);
+  request.receipt->store_state(WriteReceipt::kUnapplied);
+  request.receipt->store_session_id(volume_.get_session_id());
+  submit_request(request);
+}
+
+void QueueExecutor::submit_request(GuestRequest& request) {
+  if (const Result<void> submission = volume_.submit(request); !submission) {
+    finish_request(request, submission.error().code);
+  }
+}
+
+void QueueExecutor::handle_lookup_result(GuestRequest& request, int error) {
+  request.lookup_session_id = 0;
+  if (error == ENOENT) {
+    const Result<void> checked = check_inherited_write(request);
+    if (checked) return submit_write(request);
+    device_->get_memory().record_error(tl::unexpected(checked.error()));
+    return release_request(request);
+  }
+  if (error != ESHUTDOWN && error != ECANCELED) {
+    request.queue->ring->find_receipt(request.head)
+        ->store_state(error == 0 ? WriteReceipt::kApplied : WriteReceipt::kFailed);
+  }
+  finish_request(request, error);
 }
 
 // The guest may have learned of a resize on another host, before it migrated.
@@ -146,19 +234,32 @@ bool QueueExecutor::admit_write(const DeviceQueue& queue) {
 
 Result<void> QueueExecutor::check_unfinished_writes() const {
   for (const GuestRequest& request : requests_) {
-    const DeviceQueue& queue = *request.queue;
-    if (!is_write_or_trim(request.type) || !queue.ring->is_inherited(request.head)) continue;
-    if (auto checked = check_inherited_writes(*device_, queue, volume_); !checked) return checked;
+    if (auto checked = check_inherited_write(request); !checked) return checked;
   }
   return {};
 }
 
+Result<void> QueueExecutor::check_inherited_write(const GuestRequest& request) const {
+  const DeviceQueue& queue = *request.queue;
+  if (!is_write_or_trim(request.type) || !queue.ring->is_inherited(request.head)) return {};
+  return check_inherited_writes(*device_, queue, volume_);
+}
+
 void QueueExecutor::handle_completion(BlockRequest& request, int error) {
-  finish_request(static_cast<GuestRequest&>(request), error);
+  if (request.lookup_session_id != 0 && device_ != nullptr) [[unlikely]] {
+    handle_lookup_result(static_cast<GuestRequest&>(request), error);
+  } else {
+    finish_request(static_cast<GuestRequest&>(request), error);
+  }
   schedule_();
 }
 
 void QueueExecutor::finish_request(GuestRequest& request, int error) {
+  // The next connection of this session waits for the end of the receipt, or for an outcome.
+  if (error != 0 && request.receipt != nullptr &&
+      request.receipt->state == WriteReceipt::kUnapplied) {
+    request.receipt->store_session_id(0);
+  }
   if (device_ == nullptr) return release_request(request);
   if (error == ESHUTDOWN || error == ECANCELED) {
     // The write may still take effect, so the guest must not take it as failed and go on.

@@ -35,6 +35,10 @@ class QueueExecutor final : private AttachedVolume::Handler {
   Step process_queues();
   // As check_inherited_writes, for those that are submitted and unfinished.
   [[nodiscard]] Result<void> check_unfinished_writes() const;
+  // Call it after each message, and before process_queues.
+  void adopt_receipts();
+  // Call it regularly. Ends the previous connection's retention once no receipt needs a lookup.
+  void update_retentions();
   // The device is not used any more. Submitted requests still complete.
   void release_device();
 
@@ -44,8 +48,17 @@ class QueueExecutor final : private AttachedVolume::Handler {
   bool start_request(DeviceQueue& queue);
   // Returns false while a map fetch may still show that the range of `command` exists.
   bool is_size_known(const BlockCommand& command);
+  // Whether the recovered write or trim in chain_ is unfinished on an earlier connection of this
+  // session.
+  [[nodiscard]] bool is_still_submitted(const DeviceQueue& queue) const;
+  // Continues a taken write or trim as its receipt requires.
+  void resume_write(GuestRequest& request);
+  void submit_write(GuestRequest& request);
+  void submit_request(GuestRequest& request);
+  void handle_lookup_result(GuestRequest& request, int error);
   // Returns whether the write or trim in chain_ may start now.
   bool admit_write(const DeviceQueue& queue);
+  [[nodiscard]] Result<void> check_inherited_write(const GuestRequest& request) const;
   void return_chain(DeviceQueue& queue, uint16_t head, std::span<const Segment> segments,
                     uint64_t writable_size, ByteSpan data, uint8_t status);
   void finish_request(GuestRequest& request, int error);
@@ -62,6 +75,9 @@ class QueueExecutor final : private AttachedVolume::Handler {
   RequestPool::Account account_;
   const Reactor::Task schedule_;
   boost::intrusive::list<GuestRequest, boost::intrusive::constant_time_size<false>> requests_;
+  std::shared_ptr<ReceiptTable> receipts_;   // The device's, for the requests that outlast it.
+  AttachmentId previous_attachment_id_ = 0;  // Of the connection that had receipts_ before.
+  bool has_updated_retentions_ = false;
   DescriptorChain chain_;
   uint64_t known_size_ = 0;
   uint64_t size_fetch_number_ = 0;  // For a request beyond known_size_, or 0.

@@ -127,6 +127,7 @@ Result<void> VhostConnection::handle_messages() {
     }
     if (!*is_handled) return {};
     message.reset();
+    if (executor_) executor_->adopt_receipts();
     // The message may have started a queue, or made requests available.
     is_probe_due_ = true;
     schedule();
@@ -169,6 +170,7 @@ void VhostConnection::handle_tick() {
     }
     return;
   }
+  executor_->update_retentions();
   if (has_unrecorded_guest(transport_->device, *volume_)) {
     is_probe_due_ = true;
     schedule();

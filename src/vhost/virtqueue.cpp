@@ -24,6 +24,9 @@ constexpr uint16_t kLoggedResultsFlag = 1 << 15;
 // The element at the used index is free, or has a length that no block driver needs. That length is
 // the disk's tag, which migrates with the guest. No real length has this bit.
 constexpr uint32_t kDiskTagBit = 1U << 31;
+// Set while the receipts belong to the ring's requests. An agent of 0.4.0 reuses heads without
+// changing their receipts, and clears all unknown flags when it starts the queue.
+constexpr uint16_t kReceiptsFlag = 1 << 13;
 
 size_t get_length_offset(uint16_t used_index, uint16_t queue_size) {
   return get_used_entry_offset(used_index & (queue_size - 1)) + offsetof(vring_used_elem, len);
@@ -90,6 +93,7 @@ Result<void> Virtqueue::recover_state(uint16_t base_index, uint32_t disk_tag) {
       const bool is_unfinished = entry == kEntryTaken || is_unpublished;
       store_inflight_entry(head, is_unfinished ? kEntryTaken : kEntryFree);
       if (is_unfinished) recovered_heads_.push_back(head);
+      if (!is_unfinished || (flags & kReceiptsFlag) == 0) clear_receipt(head);
     }
     unpublished_count_ = recovered_heads_.size();
     available_index_ = used_index_ + unpublished_count_;
@@ -97,8 +101,17 @@ Result<void> Virtqueue::recover_state(uint16_t base_index, uint32_t disk_tag) {
   available_end_ = available_index_;
   const size_t length_offset = get_last_length_offset(size_);
   if (load_value<uint32_t>(used_ring_ + length_offset) == 0) store_used_field(length_offset, 1);
-  store_used_field(kRingFlagsOffset, has_logged_results_ ? kLoggedResultsFlag : 0);
+  store_running_flags();
   return {};
+}
+
+void Virtqueue::store_running_flags() {
+  store_used_field(kRingFlagsOffset, (has_logged_results_ ? kLoggedResultsFlag : 0) |
+                                         (receipts_ != nullptr ? kReceiptsFlag : 0));
+}
+
+void Virtqueue::clear_receipt(uint16_t head) {
+  if (WriteReceipt* receipt = find_receipt(head)) receipt->store_session_id(0);
 }
 
 bool Virtqueue::is_known_ring() const {
@@ -230,6 +243,7 @@ void Virtqueue::read_descriptors(DescriptorChain& chain) {
 
 void Virtqueue::take_chain(uint16_t head) {
   if (has_recovered_chains()) return recovered_heads_.pop_back();
+  clear_receipt(head);
   store_inflight_entry(head, kEntryTaken);
   ++available_index_;
   ++unpublished_count_;
@@ -247,7 +261,7 @@ void Virtqueue::add_used_chain(uint16_t head, uint32_t written_size) {
 void Virtqueue::update_logged_results_flag() {
   const bool is_set = memory_.is_logging() && (has_logged_results_ || !used_heads_.empty());
   if (std::exchange(has_logged_results_, is_set) == is_set) return;
-  store_used_field(kRingFlagsOffset, is_set ? kLoggedResultsFlag : 0);
+  store_running_flags();
 }
 
 bool Virtqueue::publish_used_chains(uint32_t disk_tag) {

@@ -22,13 +22,14 @@ struct DescriptorChain {
 
 class Virtqueue {
  public:
-  // `size` is a power of two, up to kMaxQueueSize. `inflight_entries` may be null.
+  // `size` is a power of two, up to kMaxQueueSize. `inflight_entries` and `receipts` may be null.
   Virtqueue(GuestMemory& memory, uint16_t size, bool has_event_index,
-            InflightEntries* inflight_entries)
+            InflightEntries* inflight_entries, QueueReceipts* receipts = nullptr)
       : memory_(memory),
         size_(size),
         has_event_index_(has_event_index),
-        inflight_entries_(inflight_entries) {}
+        inflight_entries_(inflight_entries),
+        receipts_(receipts) {}
 
   // Call it first, and again whenever the addresses or the memory's regions have changed. After a
   // failure, only the destructor may run.
@@ -59,6 +60,11 @@ class Virtqueue {
   bool publish_used_chains(uint32_t disk_tag);
 
   [[nodiscard]] bool has_recovered_chains() const { return !recovered_heads_.empty(); }
+  // Returns null without a ReceiptTable. It belongs to the request at `head` once that is taken or
+  // recovered.
+  [[nodiscard]] WriteReceipt* find_receipt(uint16_t head) const {
+    return receipts_ != nullptr ? &(*receipts_)[head] : nullptr;
+  }
   [[nodiscard]] bool has_inherited_requests() const { return inherited_heads_.any(); }
   [[nodiscard]] bool is_inherited(uint16_t head) const { return inherited_heads_[head]; }
   [[nodiscard]] bool is_stopping() const { return stop_index_.has_value(); }
@@ -74,6 +80,8 @@ class Virtqueue {
   [[nodiscard]] bool is_known_ring() const;
   [[nodiscard]] bool has_foreign_requests() const;
   void update_logged_results_flag();
+  void store_running_flags();
+  void clear_receipt(uint16_t head);
   std::optional<uint16_t> find_next_head();
   void prefetch_chains() const;
   void read_descriptors(DescriptorChain& chain);
@@ -85,6 +93,7 @@ class Virtqueue {
   const uint16_t size_;
   const bool has_event_index_;
   InflightEntries* const inflight_entries_;
+  QueueReceipts* const receipts_;
   std::byte* descriptors_ = nullptr;
   std::byte* available_ring_ = nullptr;
   std::byte* used_ring_ = nullptr;

@@ -54,7 +54,8 @@ Result<void> VolumeOpener::start_attachment(const ClusterMap& map) {
     volume_.emplace(cluster_, metrics_,
                     AttachedVolume::Target{.export_name = target_.export_name,
                                            .volume = {volume.id, volume.size, map.version},
-                                           .is_writable = is_writable_});
+                                           .is_writable = is_writable_,
+                                           .retains_session = is_writable_});
   });
 }
 

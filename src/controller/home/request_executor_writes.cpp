@@ -9,6 +9,7 @@
 #include "controller/intent/control_blocks.hpp"
 #include "controller/intent/range_pieces.hpp"
 #include "controller/shard_context.hpp"
+#include "wire/write_lookup.hpp"
 
 namespace symblock {
 namespace {
@@ -57,9 +58,18 @@ RequestExecutor::Outcome RequestExecutor::try_write(Request& request) {
     home_.shard.mark_reporter.record_write(volume);
   }
   home_.shard.sole_writers.record_write(volume, header.session_id);
-  if ((header.flags & kIoCancel) != 0) return try_duplicate(request);
-  if (home_.shard.cache.is_duplicate(header.session_id, header.request_id) &&
-      is_rule_enabled("refuse_duplicates")) {
+  const bool is_lookup = (header.flags & kIoLookup) != 0;
+  if (is_lookup) [[unlikely]] {
+    // The frame's map has closed that session, so the answer cannot change, and needs no witness.
+    if (!home_.shard.cache.is_duplicate(get_lookup_session_id(header),
+                                        get_lookup_request_id(header))) {
+      return finish_request(request, IoStatus::kUnconfirmed);
+    }
+  } else if ((header.flags & kIoCancel) != 0) {
+    return try_duplicate(request);
+  }
+  if (is_lookup || (home_.shard.cache.is_duplicate(header.session_id, header.request_id) &&
+                    is_rule_enabled("refuse_duplicates"))) {
     // It may have been applied before its followers arrived, and so does not overwrite them.
     if ((header.flags & kIoLeader) != 0 && is_rule_enabled("refuse_duplicate_leader")) {
       return finish_request(request, IoStatus::kRetry);

@@ -8,6 +8,7 @@
 #include "controller/home/held_writes.hpp"
 #include "controller/home/slice_home.hpp"
 #include "controller/shard_context.hpp"
+#include "wire/write_lookup.hpp"
 
 namespace symblock {
 namespace {
@@ -26,10 +27,15 @@ bool is_well_formed(const Request& request) {
       (header.flags != kIoInherited || header.cut_version == 0 || request.is_part())) {
     return false;
   }
-  if ((header.flags & ~(kIoInherited | kIoNeedsReservation | kIoHasReservation | kIoFua |
-                        kIoNeedsCredit | kIoNeedsConnectionCredit | kIoHasBacklog | kIoCancel |
-                        kIoCombine | kIoLeader | kIoHasOtherWriters | kIoWasThrottled)) != 0)
+  if ((header.flags &
+       ~(kIoInherited | kIoNeedsReservation | kIoHasReservation | kIoFua | kIoNeedsCredit |
+         kIoNeedsConnectionCredit | kIoHasBacklog | kIoCancel | kIoCombine | kIoLeader |
+         kIoHasOtherWriters | kIoWasThrottled | kIoLookup)) != 0)
     return false;
+  if ((header.flags & kIoLookup) != 0 &&
+      (header.operation != IoOperation::kTrim || (header.flags & kIoCancel) == 0)) {
+    return false;
+  }
   if ((header.flags & kIoCombine) != 0 && !get_request_range(header).can_combine(header.flags)) {
     return false;
   }

@@ -475,11 +475,10 @@ void RequestRouter::handle_map(const ClusterMap* previous) {
   are_forward_queues_stale_ = true;
   context_.scheduler.get_credits().set_limits(map.volume_limits);
   token_server_.handle_map(map, previous, context_.reactor.get_time());
-  if (previous == nullptr || previous->sessions != map.sessions) {
+  if (retained_sessions_.handle_map(map, previous)) {
     // A recovered cache may know sessions that a map before its admission does not list yet.
-    context_.cache.completions.erase_sessions([&](SessionId id) {
-      return get_opening_version(id) <= map.version && !access_.is_session_open(id);
-    });
+    context_.cache.completions.erase_sessions(
+        [&](SessionId id) { return retained_sessions_.is_session_expired(map, id); });
   }
 }
 

@@ -12,6 +12,7 @@
 #include "controller/request/request.hpp"
 #include "controller/request/scheduler.hpp"
 #include "controller/request/token_server.hpp"
+#include "map/retained_sessions.hpp"
 #include "wire/messenger.hpp"
 #include "wire/request_range.hpp"
 #include "wire/shard_times.hpp"
@@ -149,6 +150,7 @@ class RequestRouter final : public ScheduledRequestHandler {
   // Flat copies of the map's tables.
   tsl::robin_map<VolumeId, VolumeEntry, IntegerHash> volumes_;
   AccessTable access_;
+  RetainedSessions retained_sessions_;
   RecentWrites recent_writes_;
   ShardTimes shard_times_;
   TokenServer token_server_;

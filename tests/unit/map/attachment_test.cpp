@@ -3,6 +3,7 @@
 #include "map/catalog_transitions.hpp"
 #include "map/host_transitions.hpp"
 #include "map/pinned_name.hpp"
+#include "map/retained_sessions.hpp"
 #include "unit/map/map_builder.hpp"
 
 namespace symblock {
@@ -112,6 +113,35 @@ class AttachmentTest : public testing::Test, public MapBuilder {
 
   SessionId session_id = 0;
 };
+
+TEST_F(AttachmentTest, RetentionOutlastsMergedMarksUntilItsWritesAreResolved) {
+  RetainedSessions retained_sessions;
+  std::optional<ClusterMap> previous;
+  const auto is_expired = [&](SessionId id) {
+    retained_sessions.handle_map(get_map(), previous ? &*previous : nullptr);
+    previous = get_map();
+    return retained_sessions.is_session_expired(get_map(), id);
+  };
+  std::vector<SessionId> closed_ids;
+  for (AttachmentId id = 2; id < 3 + kMaxRetentionCount; ++id) {
+    Attachment attachment = make_attachment(id);
+    attachment.retentions.emplace_back();
+    EXPECT_EQ(open_attachment(attachment), 0);
+    closed_ids.push_back(session_id);
+    EXPECT_FALSE(is_expired(closed_ids.front()));
+    restart_agent();
+  }
+  EXPECT_TRUE(is_expired(closed_ids[0]));
+  EXPECT_FALSE(is_expired(closed_ids[1]));
+  EXPECT_EQ(apply_update({.opened = {make_attachment(100)}, .retention_changes = {{100, 3}}}), 0);
+  EXPECT_TRUE(is_expired(closed_ids[1]));
+  EXPECT_FALSE(is_expired(closed_ids[2]));
+  closed_ids.push_back(session_id);
+  restart_agent();
+  EXPECT_FALSE(is_expired(closed_ids.back()));
+  erase_marks();
+  EXPECT_TRUE(std::ranges::all_of(closed_ids, is_expired));
+}
 
 TEST_F(AttachmentTest, NameIsReservedForItsVolumeUntilTheClientCloses) {
   EXPECT_EQ(apply_transition(rename_volume, "disk", "renamed"), 0);

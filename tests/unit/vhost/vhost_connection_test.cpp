@@ -120,6 +120,61 @@ TEST_F(VhostConnectionTest, ReconnectionRepeatsExactlyTheUnfinishedRequests) {
   EXPECT_THAT(guest.list_used_slots(), UnorderedElementsAre(0, 1, 2, 3));
 }
 
+TEST_F(VhostConnectionTest, WriteThatFinishesAfterItsConnectionIsNotRepeated) {
+  reconnect();
+  agent.cluster.choose_status = fake::hold_request;
+  add_write(0);
+  reconnect();
+  EXPECT_THAT(guest.list_used_slots(), IsEmpty());
+  agent.cluster.answer_all();
+  agent.settle();
+  EXPECT_THAT(guest.list_used_slots(), ElementsAre(0));
+  EXPECT_EQ(agent.cluster.requests.size(), 1);
+}
+
+TEST_F(VhostConnectionTest, ReconnectionEndsTheRetentionOfItsPredecessor) {
+  const auto count_retentions = [this] {
+    const MapPointer map = agent.cluster.get_map();
+    size_t count = 0;
+    for (const auto& [id, attachment] : *map->attachments) count += attachment.retentions.size();
+    return count;
+  };
+  interrupt_writes();
+  EXPECT_EQ(count_retentions(), 1);
+  reconnect();
+  agent.world.run_for(std::chrono::seconds(3));
+  EXPECT_EQ(agent.cluster.get_map()->attachments->size(), 2);
+  EXPECT_EQ(count_retentions(), 1);
+}
+
+TEST_F(VhostConnectionTest, DroppedWriteOfAClosedConnectionIsRepeated) {
+  ASSERT_FALSE(is_write_of_closed_connection_applied());
+  agent.delivers_events = true;
+  reconnect();
+  EXPECT_EQ(agent.cluster.read_bytes(agent.volume_id, 0, kBlockSize),
+            fake::make_pattern(kBlockSize, 0));
+}
+
+TEST_F(VhostConnectionTest, WriteThatFailsAfterItsConnectionIsReportedAsFailed) {
+  reconnect();
+  agent.cluster.choose_status = fake::hold_request;
+  add_write(0);
+  socket.reset();
+  agent.settle();
+  agent.cluster.answer(agent.cluster.requests.at(0), IoStatus::kNoSpace);
+  reconnect();
+  EXPECT_THAT(guest.list_used_slots(), ElementsAre(0));
+  EXPECT_EQ(guest.get_memory()[ScriptedGuest::kStatusAddress], std::byte{VIRTIO_BLK_S_IOERR});
+}
+
+// An agent of 0.4.0 clears the used ring's flags, and may then take other writes at the same heads.
+TEST_F(VhostConnectionTest, ReceiptsAreIgnoredAfterAnAgentThatDoesNotUpdateThem) {
+  interrupt_writes();
+  store_value(&guest.get_memory()[ScriptedGuest::kUsedAddress], uint16_t{0});
+  reconnect();
+  EXPECT_EQ(agent.cluster.requests.size(), 5);
+}
+
 TEST_F(VhostConnectionTest, WithoutRecoveryAReconnectionLosesARequest) {
   test_hooks.disabled_rule = "vhost.recover_inflight_requests";
   interrupt_writes();
@@ -263,6 +318,7 @@ TEST_F(VhostConnectionTest, WithoutTheProbeAClosedConnectionsWriteIsApplied) {
 TEST_F(VhostConnectionTest, EachConnectionIsAnotherWriter) {
   interrupt_writes();
   reconnect();
+  add_write(3);
   EXPECT_NE(agent.cluster.requests.front().header.writer_id,
             agent.cluster.requests.back().header.writer_id);
 }

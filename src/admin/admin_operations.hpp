@@ -16,8 +16,8 @@ enum class Fencing : uint8_t {
   kUnfenced,
   kAwaited,  // The reply waits until the writes that it forbids have finished or been undone.
   // For requests that invalidate handles. Homes order those handles' unfinished writes themselves.
-  kAdopted,  // The reply waits until every slice's home has adopted the change.
-  // It also opens volumes for new handles, so even the change waits until every home is current.
+  kAdopted,  // The reply waits until every slice's home has adopted it, unless a slice is offline.
+  // It also opens volumes for new handles, so the change and the reply wait for every slice.
   kEnclosed,
 };
 

@@ -13,6 +13,7 @@
 #include "map/cluster_version.hpp"
 #include "map/cut_transitions.hpp"
 #include "map/data_loss.hpp"
+#include "map/map_health.hpp"
 
 namespace symblock {
 namespace {
@@ -404,7 +405,8 @@ std::optional<AdminReply> AdminService::find_outcome(PendingRequest& request) {
     return std::nullopt;
   }
   if (receipt->error.code == 0 && needs_adoption(map, request.envelope.request) &&
-      is_rule_enabled("control.fence_old_handles") && !poll_adoption(receipt->version)) {
+      is_rule_enabled("control.fence_old_handles") && !poll_adoption(receipt->version) &&
+      !is_offline_deletion_announced(request)) {
     return std::nullopt;
   }
   if (operation == AdminOperation::kCreateAdministrator && receipt->error.code == 0) {
@@ -438,6 +440,26 @@ bool AdminService::poll_adoption(MapVersion version) {
   if (fence_tracker_.is_adopted(version)) return true;
   awaited_fenced_version_ = std::min(awaited_fenced_version_.value_or(version), version);
   return false;
+}
+
+// A deletion does not wait for an offline slice, because it may be what frees a full pool, and an
+// undeletion waits instead. A full pool shard refuses writes until it knows that it can purge a
+// volume. A node adopts the sender's map version before it answers a query.
+bool AdminService::is_offline_deletion_announced(PendingRequest& request) {
+  const ClusterMap& map = *context_.get_map();
+  if (get_operation_traits(request.envelope.request.operation).fencing != Fencing::kAdopted ||
+      summarize_health(map).without_home_count == 0 ||
+      !is_rule_enabled("control.delete_beside_offline_slice")) {
+    return false;
+  }
+  if (request.is_announced == nullptr) {
+    request.is_announced = std::make_shared<bool>(false);
+    collector_.collect_metrics(
+        list_up_node_ids(map),
+        [is_announced = request.is_announced](const auto&) { *is_announced = true; }, {},
+        kMaxQueryWait);
+  }
+  return *request.is_announced;
 }
 
 void AdminService::check_prior_fence(PendingRequest& request) {

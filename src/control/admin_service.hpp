@@ -39,7 +39,8 @@ class AdminService {
     std::optional<Timestamp> record_deadline{};
     MapVersion checked_version = 0;  // The last one in which a snapshot request was in progress.
     std::optional<Result<void>> precondition{std::in_place};  // Unset while it is being checked.
-    MapVersion prior_fence_version = 0;  // If not 0, `precondition` waits for its adoption.
+    MapVersion prior_fence_version = 0;    // If not 0, `precondition` waits for its adoption.
+    std::shared_ptr<bool> is_announced{};  // For a deletion while a slice is offline.
   };
 
   Result<void> admit_request(const Identity& peer, AdminRequest& request);
@@ -58,6 +59,7 @@ class AdminService {
   std::optional<AdminReply> find_outcome(PendingRequest& request);
   // Returns whether every home has adopted `version`, and otherwise has the next tick ask them.
   bool poll_adoption(MapVersion version);
+  bool is_offline_deletion_announced(PendingRequest& request);
   void check_prior_fence(PendingRequest& request);
   void poll_sequence_records();
   void await_unstaged_writes();

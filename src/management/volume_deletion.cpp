@@ -8,6 +8,7 @@
 #include "management/interruption_marks.hpp"
 #include "management/volume_allocation.hpp"
 #include "management/volume_usage.hpp"
+#include "map/map_health.hpp"
 #include "map/snapshot_transitions.hpp"
 
 namespace symblock {
@@ -53,16 +54,19 @@ void enforce_deletion_guards(ClusterConnection& connection, const VolumeDeletion
   throw GuardError(options, "{}to delete it anyway, add {}", causes, fmt::join(options, " and "));
 }
 
-// A deletion commits at once, and then waits for every slice's home.
+// A deletion commits at once, and then waits for every slice's home unless a slice is offline.
 void apply_deletion(ClusterConnection& connection, const AdminRequest& request) {
   const Result<AdminReply> reply = connection.send_request(request);
   if (!reply && reply.error().code == ETIMEDOUT) {
-    throw CommandError(ETIMEDOUT,
-                       "{}. The volumes may be deleted already, but their old handles can work for "
-                       "as long as a slice is offline",
-                       reply.error().message);
+    throw CommandError(ETIMEDOUT, "{}. The volumes may be deleted already", reply.error().message);
   }
   require_success(reply);
+  if (summarize_health(*connection.get_map()).without_home_count != 0) {
+    connection.report_warning(
+        "a slice is offline; if its controllers are only cut off, hosts on their side can still "
+        "use "
+        "the deleted volumes there");
+  }
 }
 
 void delete_under_seal(ClusterConnection& connection, const VolumeDeletion& deletion,

@@ -70,7 +70,8 @@ TEST(Witness, PoolNodeThatHasServedAloneIsNotRemoved) {
 }
 
 // Host 0 keeps a handle, and the home and the mirror of kBlock keep serving it.
-void run_beside_serving_pair(std::string_view rule, const std::function<void(Scenario&)>& script) {
+void run_beside_serving_pair(std::string_view rule, const std::function<void(Scenario&)>& script,
+                             RuleKind rule_kind = RuleKind::kSafety) {
   ClusterOptions options = make_scenario_options();
   options.controller_count = 5;
   const auto cut_off_pair = [&](Scenario& scenario) {
@@ -82,7 +83,7 @@ void run_beside_serving_pair(std::string_view rule, const std::function<void(Sce
     scenario.wait_for_eviction(mirror);
     script(scenario);
   };
-  run_scenario(rule, cut_off_pair, options);
+  run_scenario(rule, cut_off_pair, options, rule_kind);
 }
 
 std::shared_ptr<bool> submit_command(Scenario& scenario, const AdminRequest& request) {
@@ -99,14 +100,30 @@ std::shared_ptr<bool> submit_deletion(Scenario& scenario) {
       scenario, {.operation = AdminOperation::kDeleteVolumes, .names = {scenario.volume.name}});
 }
 
-TEST(Witness, DeletionReturnsOnceNoOldHandleCanWrite) {
-  run_beside_serving_pair("control.fence_old_handles", [](Scenario& scenario) {
-    const auto has_succeeded = submit_deletion(scenario);
+// The pair is cut off, but has not been evicted yet.
+TEST(Witness, DeletionWaitsForEveryHomeThatIsUp) {
+  ClusterOptions options = make_scenario_options();
+  options.controller_count = 5;
+  const auto script = [](Scenario& scenario) {
     scenario.write(0);
-    if (*has_succeeded) throw SimulationFailure("a handle has written after the deletion");
-    scenario.get_network().heal();
-    scenario.wait_until("the deletion has returned", [&] { return *has_succeeded; });
-  });
+    scenario.cut_off({scenario.get_home().get_host(), scenario.get_mirror().get_host(),
+                      scenario.get_host(0).get_name()});
+    scenario.get_checker().begin_volume_deletion(scenario.volume.id);
+    scenario.run_admin_request(
+        {.operation = AdminOperation::kDeleteVolumes, .names = {scenario.volume.name}});
+    if (scenario.get_slice().home) throw SimulationFailure("a home has missed the deletion");
+  };
+  run_scenario("control.fence_old_handles", script, options);
+}
+
+TEST(Witness, DeletionReturnsWhileASliceIsOffline) {
+  run_beside_serving_pair(
+      "control.delete_beside_offline_slice",
+      [](Scenario& scenario) {
+        const auto has_succeeded = submit_deletion(scenario);
+        scenario.wait_until("the deletion has returned", [&] { return *has_succeeded; });
+      },
+      RuleKind::kLiveness);
 }
 
 TEST(Witness, VolumeStaysDeletedWhileAnOldHandleCanWrite) {

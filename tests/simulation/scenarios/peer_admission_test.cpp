@@ -108,8 +108,17 @@ TEST(PeerAdmission, ForwardedWriteDoesNotStarveBesideOnesThatFillItsClass) {
                               kBlocksPerExtent);
   };
   run_scenario({}, script, make_peer_admission_options());
-  EXPECT_EQ(run_script(script, make_peer_admission_options(), 1, "keep_empty_class_for_oldest"),
-            "script: expected the large write within 2.7 s");
+  // Without the rule, a retry is admitted only if it arrives between two of those writes, which
+  // happens in about half of the seeds.
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    const std::string failure =
+        run_script(script, make_peer_admission_options(), seed, "keep_empty_class_for_oldest");
+    if (failure.empty()) continue;
+    EXPECT_EQ(failure, "script: expected the large write within 2.7 s");
+    EXPECT_EQ(run_script(script, make_peer_admission_options(), seed), "");
+    return;
+  }
+  ADD_FAILURE() << "the large write did not starve without the rule";
 }
 
 }  // namespace

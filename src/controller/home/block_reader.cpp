@@ -7,6 +7,7 @@
 #include "controller/home/slice_home.hpp"
 #include "controller/shard_context.hpp"
 #include "map/pool_placement.hpp"
+#include "map/pool_replicas.hpp"
 #include "wire/base_cut.hpp"
 
 namespace symblock {
@@ -131,7 +132,14 @@ bool BlockReader::start_fetch(Request& request, uint64_t first_block, uint32_t b
   if (fetch.failure_count != 0 && is_rule_enabled("alternate_replicas")) {
     replica_index = fetch.failure_count;
   }
-  if (home_.is_pool_backing_off()) return false;
+  // An inherited read cannot wait here for the end of a back-off, which another request may renew
+  // at each tick. It gets one attempt at each replica, and then its host backs off.
+  if (home_.is_pool_backing_off() &&
+      (!request.is_inherited() ||
+       fetch.failure_count > count_pool_replicas(home_.get_base_slice(), ReplicaState::kInSync) ||
+       !is_rule_enabled("inherited_read_ignores_backoff"))) {
+    return false;
+  }
   const PoolReadRequest read{.volume_id = request.header.volume_id,
                              .first_block = first_block,
                              .block_count = block_count,

@@ -309,6 +309,7 @@ RequestExecutor::Outcome RequestExecutor::try_read(Request& request) {
   boost::container::static_vector<ByteSpan, kBlocksPerExtent> blocks;
   uint32_t first_missing = UINT32_MAX;
   uint32_t last_missing = 0;
+  bool has_dropped_block = false;
   for (uint32_t index = 0; index < request.block_count; ++index) {
     if (index + kPrefetchDistance < request.block_count) {
       prefetch_block(home_.shard.cache.arena, {request.get_cached_volume_id(),
@@ -321,8 +322,13 @@ RequestExecutor::Outcome RequestExecutor::try_read(Request& request) {
       }
       BlockIntegrity integrity = BlockIntegrity::kIntact;
       if (block->slot != nullptr) {
+        const bool is_clean = block->slot->state == SlotState::kClean;
         integrity = repairer_.check_slot(*block->slot);
-        if (integrity == BlockIntegrity::kChecksumMismatch) return Outcome::kNeedsEvent;
+        if (integrity == BlockIntegrity::kChecksumMismatch) [[unlikely]] {
+          if (!is_clean || !is_rule_enabled("fetch_dropped_blocks")) return Outcome::kNeedsEvent;
+          has_dropped_block = true;
+          continue;
+        }
       } else if (request.fetch.has_damaged_block) {
         integrity = verify_block(block->data, block->checksum);
       }
@@ -343,6 +349,10 @@ RequestExecutor::Outcome RequestExecutor::try_read(Request& request) {
     }
     first_missing = std::min(first_missing, index);
     last_missing = index;
+  }
+  // check_slot has released the damaged clean blocks, so the second pass counts them as missing.
+  if (has_dropped_block) [[unlikely]] {
+    return try_read(request);
   }
   if (first_missing != UINT32_MAX) {
     return start_fetch(request, request.first_block + first_missing,

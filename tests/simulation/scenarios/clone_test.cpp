@@ -6,6 +6,7 @@
 #include "base/test_hooks.hpp"
 #include "block/storage_limits.hpp"
 #include "map/clone_parents.hpp"
+#include "simulation/cluster/cache_damage.hpp"
 #include "simulation/scenarios/expected_failure.hpp"
 #include "simulation/scenarios/scenario.hpp"
 
@@ -368,6 +369,86 @@ TEST(Clone, DamagedBlockOfTheParentFailsOnlyItsOwnReads) {
     scenario.read_back(scenario.volume);
     scenario.check_history();
   });
+}
+
+constexpr uint64_t kUncachedBlockCount = 64;
+
+// The snapshot also has data in its first kUncachedBlockCount blocks, and every cache is empty.
+SnapshotHandle use_clone_of_uncached_image(Scenario& scenario) {
+  scenario.write(0, 0, kUncachedBlockCount);
+  SnapshotHandle snapshot = use_clone_of_image(scenario);
+  scenario.empty_caches();
+  return snapshot;
+}
+
+// Throws unless a read of the clone succeeds without a retry of its host.
+void read_without_retries(Scenario& scenario, uint64_t block, uint64_t block_count) {
+  const auto count_failures = [] {
+    return test_hooks.probe_counts["controller.parent_read_failed"];
+  };
+  const auto previous_count = count_failures();
+  const RequestPointer read = scenario.submit(0, kRead, block, block_count);
+  scenario.wait_until("the read completes", [&] {
+    if (count_failures() != previous_count) {
+      throw SimulationFailure("the parent's home has returned a read to its host");
+    }
+    return read->is_complete;
+  });
+  scenario.wait_for(read);
+}
+
+TEST(Clone, DamagedCleanBlocksOfTheParentAreFetchedAtOnce) {
+  run_scenario("fetch_dropped_blocks", [](Scenario& scenario) {
+    use_clone_of_uncached_image(scenario);
+    scenario.wait_for(scenario.submit(0, kRead, 0, kUncachedBlockCount));
+    const Ancestor& parent = scenario.volume.ancestors.front();
+    const VolumeId cached_id = make_snapshot_volume_id(parent.volume_id, parent.cut.cut_version);
+    for (uint64_t block = 0; block < kUncachedBlockCount; block += 2) {
+      Scenario::require(corrupt_cached_block(get_parent_home(scenario), {cached_id, block}) == 1,
+                        "a cached block of the parent");
+    }
+    read_without_retries(scenario, 0, kUncachedBlockCount);
+    scenario.finish_scenario();
+  });
+}
+
+TEST(Clone, WaitingReadOfTheParentDoesNotDelayOtherBlocks) {
+  ClusterOptions options = make_scenario_options();
+  options.pool_count = 2;
+  const auto script = [](Scenario& scenario) {
+    const SnapshotHandle snapshot = use_clone_of_uncached_image(scenario);
+    SimulatedNode& absent_replica = scenario.get_replica(0);
+    scenario.get_replica(1).corrupt_stored_block({snapshot.volume.id, 0});
+    absent_replica.kill();
+    scenario.wait_for_eviction(absent_replica);
+    const RequestPointer waiting_read = snapshot.make_request(kRead, 0, kBlockSize);
+    scenario.get_host(1).submit(waiting_read);
+    for (uint64_t block = 1; block <= 20; ++block) {
+      scenario.run_for(7ms);
+      read_without_retries(scenario, block, 1);
+    }
+    Scenario::require(!waiting_read->is_complete, "a read that waits for the absent replica");
+    scenario.finish_scenario();
+  };
+  run_scenario("inherited_read_ignores_backoff", script, options);
+}
+
+TEST(Clone, ReadUsesTheOtherReplicaIfOneCannotReadTheParent) {
+  ClusterOptions options = make_scenario_options();
+  options.pool.index_cache_bytes = 0;
+  for (const size_t replica_index : {0, 1}) {
+    const auto script = [replica_index](Scenario& scenario) {
+      const SnapshotHandle snapshot = use_clone_of_uncached_image(scenario);
+      scenario.run_for(1s);
+      const BaseSlice base =
+          scenario.get_map()->get_base_slice(get_routing_key(snapshot.volume.id, 0));
+      for (Disk& disk : scenario.get_node(base.pool_replicas.at(replica_index).shard).get_disks()) {
+        disk.get_options().read_error_probability = 1;
+      }
+      read_without_retries(scenario, 0, 1);
+    };
+    run_scenario(replica_index == 0 ? "inherited_read_ignores_backoff" : "", script, options);
+  }
 }
 
 TEST(Clone, LostRangeOfTheParentReadsLikeDamagedBlocks) {

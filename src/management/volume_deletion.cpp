@@ -64,8 +64,7 @@ void apply_deletion(ClusterConnection& connection, const AdminRequest& request) 
   if (summarize_health(*connection.get_map()).without_home_count != 0) {
     connection.report_warning(
         "a slice is offline; if its controllers are only cut off, hosts on their side can still "
-        "use "
-        "the deleted volumes there");
+        "use the deleted volumes there");
   }
 }
 

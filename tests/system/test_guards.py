@@ -75,7 +75,7 @@ def test_a_detached_volume_is_deleted_while_its_slices_are_offline(start_cluster
     create_filled_volume(cluster, "disk")
     cluster.kill_nodes("controller-1", "controller-2")
     cluster.wait_for_health("offline")
-    cluster.run_command("volume", "delete", "disk", ACCEPT)
+    assert "a slice is offline" in cluster.run_command("volume", "delete", "disk", ACCEPT).stderr
     assert cluster.get_volume_names() == []
 
 

@@ -64,6 +64,7 @@ of its time. [The manual](../docs/README.md) describes the current one.
 - [A slow flush through a forwarder never completed](slow-forwarded-flush.md)
 - [A slow pool let dirty data exceed the destage age](admission-by-pool-rate.md)
 - [Commits starved once flushes exceeded the disks' rate](commits-behind-flushes.md)
+- [A merge skipped the replica that had taken a shutdown's destage](unconfirmed-shutdown-destage.md)
 
 ## NBD and other block protocols
 
@@ -102,6 +103,7 @@ of its time. [The manual](../docs/README.md) describes the current one.
 - [A saved or migrated guest missed a loss, a rollback or another volume](saved-guest-identity.md)
 - [A superseded connection's writes were still acknowledged](superseded-connection-still-wrote.md)
 - [A migration's destination could never write](superseded-migration-destination.md)
+- [A repeated vhost-user write took effect twice](vhost-repeated-write.md)
 
 ## Clients and the network
 
@@ -159,6 +161,7 @@ of its time. [The manual](../docs/README.md) describes the current one.
 - [Two slow nodes hid each other](two-slow-nodes.md)
 - [A duplicate replaced a healthy node](unreachable-predecessor.md)
 - [A controller that was cut off kept its hosts, and answered from its old map](isolated-controller.md)
+- [A stopped cluster resumed before its absent pool nodes were evicted](resumption-before-eviction.md)
 
 ## Takeovers, placement and balancing
 
@@ -287,6 +290,10 @@ of its time. [The manual](../docs/README.md) describes the current one.
 - [The correction of a cached block's checksum accepted damaged blocks](second-checksum-copy.md)
 - [One damaged word in a packet lost a write or closed a queue](uncovered-frame-bytes.md)
 - [Rollbacks and failovers that could not finish](unfinished-rollbacks.md)
+- [A loss after chmod, without a final mark](cache-attributes.md)
+- [One damaged field lost the only cache](cache-salvage.md)
+- [A repeated write into a damaged block was acknowledged](duplicate-over-damaged-block.md)
+- [A pool loss failed snapshots that a disk still had](surviving-snapshots.md)
 
 ## Shutdown
 
@@ -343,6 +350,7 @@ of its time. [The manual](../docs/README.md) describes the current one.
 - [Replication that stopped, or needed an option without a cause](stopped-replication.md)
 - [The switch of a failback overwrote a volume that was still in service](switch-overwrites-a-live-volume.md)
 - [The manual's recipes destroyed backups and volumes](unsafe-recipes.md)
+- [Reads of clones stalled at the parent's home](stalled-clone-reads.md)
 
 ## Deployment, formats and upgrades
 

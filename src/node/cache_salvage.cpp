@@ -27,10 +27,9 @@ Result<CacheIdentity> open_or_salvage_header(const ClusterConfig& config,
     cache.record_damage();
     cache_id = node->storage_id;
   }
-  const auto identity =
-      open_cache_memory(cache.get_memory(), {.cluster_id = config.cluster_id,
-                                             .cache_id = cache_id,
-                                             .shard_count = controller.shard_count});
+  auto identity = open_cache_memory(cache.get_memory(), {.cluster_id = config.cluster_id,
+                                                         .cache_id = cache_id,
+                                                         .shard_count = controller.shard_count});
   if (identity) return identity;
   return make_error(identity.error().code, "cannot use cache_path {}: {}", path,
                     identity.error().message);

@@ -38,11 +38,11 @@ void SchedulePlanner::handle_map(const ClusterMap* previous) {
 void SchedulePlanner::handle_tick() {
   const MapPointer& map = context_.get_map();
   const Timestamp now = context_.get_running_time();
-  if (map == nullptr || map->schedules->empty() || is_busy_ || now < next_check_time_ ||
-      context_.node.role != NodeRole::kController || context_.get_admitted_id(*map) == 0 ||
-      context_.can_rely_on_planner()) {
-    return;
+  if (map == nullptr || map->schedules->empty() || context_.node.role != NodeRole::kController ||
+      context_.get_admitted_id(*map) == 0 || context_.can_rely_on_planner()) {
+    return incomplete_report_time_.reset();
   }
+  if (is_busy_ || now < next_check_time_) return;
   next_check_time_ = now + kScheduleCheckInterval;
   const bool is_periodic = now >= next_space_check_time_;
   if (is_periodic) {
@@ -63,10 +63,9 @@ void SchedulePlanner::handle_tick() {
 void SchedulePlanner::check_pool_space(bool is_periodic) {
   is_busy_ = true;
   const std::vector<NodeId> nodes = list_up_node_ids(*context_.get_map(), NodeRole::kPool);
-  const auto handle_reports = [this, is_periodic,
-                               node_count = nodes.size()](const std::vector<NodeMetrics>& reports) {
+  const auto handle_reports = [this, is_periodic, nodes](const std::vector<NodeMetrics>& reports) {
     // Each change between a right and a wrong clock would begin a run, and so expire a snapshot.
-    if (const auto times = find_median_times(reports, node_count);
+    if (const auto times = find_median_times(*context_.get_map(), nodes, reports);
         times && is_rule_enabled("control.expire_by_median_time")) {
       const uint64_t time = context_.reactor.get_wall_time();
       const bool is_plausible =

@@ -15,6 +15,7 @@ namespace {
 // Every 10 minutes by default. A process waits that long for its first check too, by which time
 // machines that have booted with wrong clocks have corrected them.
 constexpr int kChecksPerRetention = 144;
+constexpr Duration kVerificationInterval = std::chrono::milliseconds(200);
 
 bool is_backdated(const Volume* volume, uint64_t wall_time) {
   return volume != nullptr && volume->is_deleted() &&
@@ -43,10 +44,11 @@ void VolumeExpiry::handle_map(const ClusterMap* previous) {
 
 void VolumeExpiry::handle_tick() {
   if (context_.node.role != NodeRole::kController || is_busy_) return;
-  if (!unverified_ids_.empty()) {
+  const Timestamp now = context_.get_running_time();
+  if (!unverified_ids_.empty() && now >= next_verification_time_) {
+    next_verification_time_ = now + kVerificationInterval;
     return collect_times([this](MedianTimes times) { correct_deletion_times(times.upper); });
   }
-  const Timestamp now = context_.get_running_time();
   if (now < next_check_time_) return;
   const Duration interval = context_.options.deleted_volume_retention / kChecksPerRetention;
   const bool is_first_tick = std::exchange(next_check_time_, now + interval) == Timestamp();
@@ -65,12 +67,11 @@ void VolumeExpiry::handle_tick() {
 void VolumeExpiry::collect_times(std::function<void(MedianTimes)> callback) {
   is_busy_ = true;
   const std::vector<NodeId> nodes = list_up_node_ids(*context_.get_map());
-  collector_.collect_metrics(
-      nodes, [this, node_count = nodes.size(),
-              callback = std::move(callback)](const std::vector<NodeMetrics>& reports) {
-        is_busy_ = false;
-        if (const auto times = find_median_times(reports, node_count)) callback(*times);
-      });
+  collector_.collect_metrics(nodes, [this, nodes, callback = std::move(callback)](
+                                        const std::vector<NodeMetrics>& reports) {
+    is_busy_ = false;
+    if (const auto times = find_median_times(*context_.get_map(), nodes, reports)) callback(*times);
+  });
 }
 
 void VolumeExpiry::correct_deletion_times(uint64_t wall_time) {

@@ -1,5 +1,5 @@
 // Purges the volumes that have been deleted for ControlOptions::deleted_volume_retention, by the
-// clocks of most nodes.
+// clocks of most machines.
 #pragma once
 
 #include <set>
@@ -26,6 +26,7 @@ class VolumeExpiry {
   ControlContext& context_;
   MetricsCollector& collector_;
   Timestamp next_check_time_{};
+  Timestamp next_verification_time_{};
   // Just deleted, with a deletion_time that has not been compared with the nodes' clocks yet.
   std::set<VolumeId> unverified_ids_;
   bool is_busy_ = false;

@@ -410,7 +410,14 @@ class ReplicationRound {
     }
     if (is_committed) return;
     make_durable(target_, snapshots);
-    for (const HostOpenVolume& entry : fetch_open_volumes(target_.get_request_sender()).entries) {
+    OpenVolumeList open_volumes;
+    const Result<void> completeness = wait_for_detachment([&] {
+      open_volumes = fetch_open_volumes(target_.get_request_sender());
+      return open_volumes.completeness;
+    });
+    // Any snapshot may then be open, so a later round applies the retention.
+    if (!completeness) request.count = kMaxReplicaKeepCount;
+    for (const HostOpenVolume& entry : open_volumes.entries) {
       const VolumeId id = entry.open_volume.volume_id;
       if (id != get_base_volume_id(id)) request.ids.push_back(id);
     }

@@ -37,6 +37,12 @@ def test_a_replica_keeps_a_snapshot_that_a_library_has_open(link, library):  # n
     host = open_snapshot(link.target, library, "disk@first")
     link.send_snapshot("second")
     assert "disk@first" in list_snapshot_names(link.target, "disk")
+    # The report of the host is lost with its controller.
+    for name in link.target.get_node_names("controller"):
+        link.target.kill_nodes(name)
+        link.send_snapshot(f"without-{name}")
+        link.target.start_node(name)
+        link.target.wait_for_health()
     assert host.read(0, MIB) == data
     host.close()
 

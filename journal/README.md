@@ -351,6 +351,7 @@ of its time. [The manual](../docs/README.md) describes the current one.
 - [The switch of a failback overwrote a volume that was still in service](switch-overwrites-a-live-volume.md)
 - [The manual's recipes destroyed backups and volumes](unsafe-recipes.md)
 - [Reads of clones stalled at the parent's home](stalled-clone-reads.md)
+- [What the fixes of 0.5.0 cost](cost-of-the-0.5.0-fixes.md)
 
 ## Deployment, formats and upgrades
 

@@ -14,6 +14,10 @@ constexpr size_t kMaxBurstCount = 2 * kMaxHostSessionCount;
 constexpr Duration kChangeInterval = std::chrono::milliseconds(50);
 // Closes may exceed the burst, so that a host whose opens are refused can still close its sessions.
 constexpr size_t kMaxCloseBurstCount = kMaxBurstCount + 2 * kMaxHostSessionCount;
+// Other NBD servers close a session whose report or close they miss for
+// FrontEndOptions::sibling_server_timeout. So no session's updates are refused for longer than
+// this.
+constexpr Duration kMaxRefusalTime = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -63,15 +67,34 @@ Result<void> HostRequestFilter::admit_request(const ClusterMap& map, const Ident
   const bool is_attachment = operation == AdminOperation::kUpdateAttachments;
   Timestamp& sustained_time =
       sustained_times_.try_emplace({host.host_id, is_attachment}, now).first->second;
-  if (sustained_time - now >= static_cast<int>(max_burst_count) * kChangeInterval) {
+  const bool updates_session =
+      is_attachment && request.ids.size() == 1 && map.sessions->contains(request.ids[0]);
+  const Duration burst_time = static_cast<int>(max_burst_count) * kChangeInterval;
+  if (sustained_time - now >= burst_time &&
+      !(updates_session && is_update_overdue(request.ids[0], now))) {
     const char* action = is_attachment     ? "opens or closes NBD connections"
                          : names_snapshots ? "changes snapshots or sessions"
                                            : "opens or closes sessions";
     return make_error(EBUSY, "host {:?} {} more than {} times per second", host.name, action,
                       std::chrono::seconds(1) / kChangeInterval);
   }
-  sustained_time = std::max(sustained_time, now) + kChangeInterval;
+  // Overdue updates count toward the rate too, but their debt is bounded.
+  sustained_time =
+      std::min(std::max(sustained_time, now) + kChangeInterval, now + burst_time + kMaxRefusalTime);
+  if (updates_session) record_update(map, request.ids[0], now);
   return {};
+}
+
+bool HostRequestFilter::is_update_overdue(SessionId id, Timestamp now) const {
+  const auto entry = update_times_.find(id);
+  return entry == update_times_.end() || now - entry->second >= kMaxRefusalTime;
+}
+
+void HostRequestFilter::record_update(const ClusterMap& map, SessionId id, Timestamp now) {
+  update_times_[id] = now;
+  if (update_times_.size() <= 2 * map.sessions->size()) return;
+  std::erase_if(update_times_,
+                [&](const auto& entry) { return !map.sessions->contains(entry.first); });
 }
 
 }  // namespace symblock

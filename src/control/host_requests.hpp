@@ -16,9 +16,14 @@ class HostRequestFilter {
                              Timestamp now, AdminRequest& request);
 
  private:
+  [[nodiscard]] bool is_update_overdue(SessionId id, Timestamp now) const;
+  void record_update(const ClusterMap& map, SessionId id, Timestamp now);
+
   // The time by which a host's past changes would have been made at the sustained rate.
   // Attachments are counted apart from sessions: their key has `true`.
   std::map<std::pair<HostId, bool>, Timestamp> sustained_times_;
+  // Of each session's last admitted kUpdateAttachments.
+  std::map<SessionId, Timestamp> update_times_;
 };
 
 }  // namespace symblock

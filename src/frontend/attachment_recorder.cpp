@@ -36,6 +36,14 @@ void AttachmentRecorder::record_first_write(AttachmentId id) {
 }
 
 void AttachmentRecorder::record_progress(WriteProgress progress) {
+  // Outdated reports must not accumulate while the host's updates are refused.
+  if (!batches_.empty() && !batches_.back().is_sent) {
+    Batch& batch = batches_.back();
+    batch.event_count -= std::erase_if(batch.update.progress, [&](const WriteProgress& older) {
+      return older.id == progress.id && older.finished_version != 0 &&
+             older.finished_version <= progress.finished_version;
+    });
+  }
   add_event().progress.push_back(progress);
   send_update();
 }

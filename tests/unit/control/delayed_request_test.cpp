@@ -259,5 +259,34 @@ TEST(HostRequestFilterTest, HostAtItsRateLimitCanCloseEverySession) {
   EXPECT_GE(count_admitted_requests(kCloseSessions), kMaxHostSessionCount);
 }
 
+TEST(HostRequestFilterTest, BusySessionStarvesNoOtherSessionsUpdates) {
+  MapBuilder builder;
+  SessionId busy_id = 0;
+  SessionId other_id = 0;
+  builder.commit([&](MapEditor& editor) {
+    EXPECT_TRUE(create_host(editor, "host"));
+    busy_id = open_sessions(editor, "busy", 0, 1, "host").value();
+  });
+  builder.commit(
+      [&](MapEditor& editor) { other_id = open_sessions(editor, "other", 0, 1, "host").value(); });
+  HostRequestFilter filter;
+  const auto count_admitted_updates = [&](SessionId id, Timestamp now) {
+    AdminRequest request{.operation = kUpdateAttachments, .ids = {id}};
+    size_t count = 0;
+    while (filter.admit_request(builder.get_map(), {.host_id = 1}, 0, now, request)) ++count;
+    return count;
+  };
+  EXPECT_EQ(count_admitted_updates(busy_id, {}), 2 * kMaxHostSessionCount);
+  size_t busy_count = 0;
+  size_t other_count = 0;
+  for (int tick = 1; tick <= 100; ++tick) {
+    const Timestamp now = Timestamp() + tick * std::chrono::milliseconds(100);
+    busy_count += count_admitted_updates(busy_id, now);
+    other_count += count_admitted_updates(other_id, now);
+  }
+  EXPECT_EQ(other_count, 10U);
+  EXPECT_EQ(busy_count + other_count, 200U);
+}
+
 }  // namespace
 }  // namespace symblock

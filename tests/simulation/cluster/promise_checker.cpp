@@ -434,7 +434,8 @@ void PromiseChecker::begin_request(HostRequest& request) {
     operation.write_id = ++last_write_id_;
     history::generate_payload(operation.write_id, operation.volume_id, operation.offset,
                               request.data);
-    history::equalize_checksums(request.data);
+    // Only distinct checksums reveal one that is stale or belongs to another block.
+    if (environment_.options.seed % 2 == 1) history::equalize_checksums(request.data);
   }
   request.history_index = history_.add_operation(operation);
   if (spdlog::should_log(spdlog::level::info)) {

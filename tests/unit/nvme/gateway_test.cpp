@@ -1,9 +1,12 @@
 #include <gtest/gtest.h>
 
+#include <boost/endian/conversion.hpp>
+
 #include <numeric>
 
 #include "map/catalog_transitions.hpp"
 #include "nvme/host_view.hpp"
+#include "nvme/structures.hpp"
 #include "unit/nvme/fake_gateway.hpp"
 #include "unit/nvme/raw_host.hpp"
 
@@ -405,6 +408,18 @@ TEST_F(NvmeGateway, OnlyAVolumeFromBeforeVersion5HasTheClusterIdInItsUuid) {
   const uint64_t cluster_id = editor.get_map().settings.cluster_id;
   EXPECT_EQ(view.namespaces.at(100).uuid_tag, cluster_id);
   EXPECT_EQ(view.namespaces.at(101).uuid_tag, cluster_id ^ 12345);
+}
+
+TEST(NvmeNamespace, UuidHasEveryBitOfTheTag) {
+  const ByteVector bytes =
+      encode_namespace_descriptors({.volume_id = 0x1122334455, .uuid_tag = 0xfedcba9876543210});
+  // Each descriptor has a header of 4 bytes.
+  for (const size_t offset : {4, 24}) {
+    EXPECT_EQ(boost::endian::big_to_native(load_value<uint64_t>(&bytes[offset])),
+              0xfedcba9876548000);
+    EXPECT_EQ(boost::endian::big_to_native(load_value<uint64_t>(&bytes[offset + 8])),
+              0x8032101122334455);
+  }
 }
 
 TEST_F(NvmeGateway, ListsEightControllersAcrossFailureDomainsInEachHostsOwnOrder) {

@@ -7,7 +7,7 @@
 **Cause.** Only its own server refuses those writes, and an idle agent got the map up to 1 s late. A home challenges only writes that conflict.
 
 **Fix.** The older connection's server reports in the map that it has finished its last write, and the newer one's first write waits for that.
-The wait ends after 5 s, because the old host may be gone. A silent server can then still write blocks that nobody has rewritten, until it has the map.
+The wait ends after 5 s [of silence](superseded-connection-throttled-writes.md), because the old host may be gone. A silent server can then still write blocks that nobody has rewritten, until it has the map.
 If it is a [sibling's](nbd-order-through-the-map.md), it has usually lost its session by then.
 
 **Rejected.** Closing the silent server's session on any host: one host could then end another's connections to all volumes. A check in the homes:

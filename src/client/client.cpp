@@ -449,12 +449,12 @@ RateLimitState Client::get_rate_limit_state(VolumeId volume_id) const {
   return implementation_->get_limiter().get_rate_limit_state(volume_id);
 }
 
-void Client::cancel_throttled_requests(const Writer& writer) {
-  implementation_->get_limiter().cancel_throttled_requests(writer);
+void Client::cancel_throttled_requests(const Writer& writer, bool keeps_reads) {
+  implementation_->get_limiter().cancel_throttled_requests(writer, keeps_reads);
 }
 
-void Client::release_throttled_requests(const Writer& writer) {
-  implementation_->get_limiter().release_throttled_requests(writer);
+bool Client::release_throttled_requests(const Writer& writer, bool may_add_to_debt) {
+  return implementation_->get_limiter().release_throttled_requests(writer, may_add_to_debt);
 }
 
 Router& Client::get_router() { return implementation_->get_router(); }

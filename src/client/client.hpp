@@ -63,11 +63,12 @@ class Client {
   Result<void> submit(BlockRequest& request);
 
   [[nodiscard]] RateLimitState get_rate_limit_state(VolumeId volume_id) const;
-  // For the requests of `writer` that wait for a rate limit, when its connection ends. The first
-  // completes them with ECANCELED, from the event loop. The second starts them, and later requests
-  // repay their tokens. It does nothing while an earlier debt remains.
-  void cancel_throttled_requests(const Writer& writer);
-  void release_throttled_requests(const Writer& writer);
+  // Completes the requests of `writer` that wait for a rate limit with ECANCELED, from the event
+  // loop.
+  void cancel_throttled_requests(const Writer& writer, bool keeps_reads = false);
+  // Starts those requests, and later ones repay their tokens. Without `may_add_to_debt`, it does
+  // nothing while an earlier debt remains. Returns whether it has started any.
+  bool release_throttled_requests(const Writer& writer, bool may_add_to_debt = false);
 
   // Opens a connection to every controller shard, so that no small request waits for a handshake.
   // Also pings each shard, whose reply brings its time.

@@ -142,10 +142,12 @@ void VolumeLimiter::add_granted_tokens(VolumeState& state) {
   advance_volume(state);
 }
 
-std::vector<BlockRequest*> VolumeLimiter::take_requests(VolumeState& state, const Writer* writer) {
+std::vector<BlockRequest*> VolumeLimiter::take_requests(VolumeState& state, const Writer* writer,
+                                                        bool keeps_reads) {
   std::vector<BlockRequest*> requests;
   for (BlockRequest* request : std::exchange(state.waiting, {})) {
-    if (writer != nullptr && request->writer != writer) {
+    if ((writer != nullptr && request->writer != writer) ||
+        (keeps_reads && request->type == RequestType::kRead)) {
       state.waiting.push_back(request);
       continue;
     }
@@ -155,10 +157,11 @@ std::vector<BlockRequest*> VolumeLimiter::take_requests(VolumeState& state, cons
   return requests;
 }
 
-void VolumeLimiter::cancel_throttled_requests(const Writer& writer) {
+void VolumeLimiter::cancel_throttled_requests(const Writer& writer, bool keeps_reads) {
   if (!is_rule_enabled("client.close_ignores_limit")) return;
   for (auto& [id, state] : volumes_) {
-    std::ranges::copy(take_requests(state, &writer), std::back_inserter(cancelled_requests_));
+    std::ranges::copy(take_requests(state, &writer, keeps_reads),
+                      std::back_inserter(cancelled_requests_));
   }
   if (cancelled_requests_.empty()) return;
   if (cancellation_alarm_ == nullptr) {
@@ -169,12 +172,17 @@ void VolumeLimiter::cancel_throttled_requests(const Writer& writer) {
 }
 
 // One debt at a time, or a client could evade the limit by reconnecting.
-void VolumeLimiter::release_throttled_requests(const Writer& writer) {
-  if (!is_rule_enabled("client.close_ignores_limit")) return;
+bool VolumeLimiter::release_throttled_requests(const Writer& writer, bool may_add_to_debt) {
+  if (!is_rule_enabled("client.close_ignores_limit")) return false;
+  bool has_released = false;
   for (auto& [id, state] : volumes_) {
-    if (!covers_cost(state.balance, {})) continue;
-    for (BlockRequest* request : take_requests(state, &writer)) start_request(state, *request);
+    if (!may_add_to_debt && !covers_cost(state.balance, {})) continue;
+    for (BlockRequest* request : take_requests(state, &writer)) {
+      start_request(state, *request);
+      has_released = true;
+    }
   }
+  return has_released;
 }
 
 void VolumeLimiter::handle_map(const ClusterMap& map) {

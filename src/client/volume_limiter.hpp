@@ -41,8 +41,8 @@ class VolumeLimiter final : private CompletionHandler {
   }
   // See the functions of Client with these names.
   [[nodiscard]] RateLimitState get_rate_limit_state(VolumeId volume_id) const;
-  void cancel_throttled_requests(const Writer& writer);
-  void release_throttled_requests(const Writer& writer);
+  void cancel_throttled_requests(const Writer& writer, bool keeps_reads);
+  bool release_throttled_requests(const Writer& writer, bool may_add_to_debt);
 
   void handle_map(const ClusterMap& map);
   // Completes all delayed requests with `error`.
@@ -73,7 +73,8 @@ class VolumeLimiter final : private CompletionHandler {
   void request_tokens(VolumeState& state);
   void add_granted_tokens(VolumeState& state);
   // Removes the waiting requests of `writer`, or all if it is null.
-  static std::vector<BlockRequest*> take_requests(VolumeState& state, const Writer* writer);
+  static std::vector<BlockRequest*> take_requests(VolumeState& state, const Writer* writer,
+                                                  bool keeps_reads = false);
   // Of a TokenExchange.
   void handle_completion(BlockRequest& request, int error) override;
 

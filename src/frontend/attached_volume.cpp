@@ -119,22 +119,26 @@ bool AttachedVolume::prepare_write() {
 bool AttachedVolume::have_superseded_writers_stopped() {
   if (supersession_deadline_ == Timestamp::min()) return true;
   const Timestamp now = session_.context.reactor.get_time();
-  if (!supersession_deadline_) {
-    supersession_deadline_ = now + session_.context.options.sibling_server_timeout;
-  }
+  const Duration timeout = session_.context.options.sibling_server_timeout;
+  if (!supersession_deadline_) supersession_deadline_ = now + timeout;
   const MapPointer map = session_.context.store.get_map();
-  if (now < *supersession_deadline_ && !is_superseded() &&
-      is_rule_enabled("frontend.await_superseded_writers")) {
-    if (std::exchange(supersession_check_version_, map->version) == map->version) return false;
-    const Attachment* own = map->find_attachment(attachment_id_);
-    const auto may_write = [&](const Attachment* other) {
-      return other->is_superseded && other->finished_version != 0 &&
-             other->first_version == own->first_version && !is_interrupted(*map, *other);
-    };
-    if (own != nullptr && std::ranges::any_of(list_attachments(*map, own->volume_id), may_write)) {
-      return false;
+  const Attachment* own = map->find_attachment(attachment_id_);
+  bool may_write =
+      own != nullptr && !own->is_superseded && is_rule_enabled("frontend.await_superseded_writers");
+  if (may_write && std::exchange(supersession_check_version_, map->version) != map->version) {
+    may_write = false;
+    for (const Attachment* other : list_attachments(*map, own->volume_id)) {
+      if (!other->is_superseded || other->finished_version == 0 ||
+          other->first_version != own->first_version || is_interrupted(*map, *other)) {
+        continue;
+      }
+      may_write = true;
+      if (other->report_version <= supersession_report_version_) continue;
+      supersession_report_version_ = other->report_version;
+      supersession_deadline_ = now + timeout;
     }
   }
+  if (may_write && now < *supersession_deadline_) return false;
   supersession_deadline_ = Timestamp::min();
   return true;
 }
@@ -228,6 +232,11 @@ AttachedVolume::Status AttachedVolume::get_status() const {
                          (grant == nullptr || grant->allows_writes(target_.volume.open_version));
   return {.size = volume->size,
           .access = can_write ? granted_access : std::min(granted_access, VolumeAccess::kReadOnly)};
+}
+
+void AttachedVolume::handle_supersession() {
+  writer_->end();
+  session_.client.cancel_throttled_requests(*writer_, /*keeps_reads=*/true);
 }
 
 void AttachedVolume::handle_disconnect_request() {

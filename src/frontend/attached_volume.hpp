@@ -63,7 +63,7 @@ class AttachedVolume final : private CompletionHandler {
 
   // Call it before each write or trim, and hold that back while it returns false. The first one by
   // a pinned name waits until the map has superseded the name's older connections, and until their
-  // servers have finished their writes, or for FrontEndOptions::sibling_server_timeout.
+  // servers have finished their writes, or been silent for FrontEndOptions::sibling_server_timeout.
   bool prepare_write();
   // Whether a newer connection with the same pinned name has begun to write. This one's writes then
   // fail, and it must confirm no challenge.
@@ -79,8 +79,13 @@ class AttachedVolume final : private CompletionHandler {
   // it has opened before cluster version 5.
   void update_retentions(AttachmentId resolved_id);
 
-  // For a client that waits for all its requests in order to stop.
-  void release_throttled_requests() { session_.client.release_throttled_requests(*writer_); }
+  // For a client that waits for all its requests in order to stop, or for a newer connection that
+  // waits for them. As Client::release_throttled_requests.
+  bool release_throttled_requests(bool may_add_to_debt = false) {
+    return session_.client.release_throttled_requests(*writer_, may_add_to_debt);
+  }
+  // Requires is_superseded. Fails the writes and trims that are throttled or challenged.
+  void handle_supersession();
   // The client will send nothing more, and its unfinished requests must still take effect.
   void handle_disconnect_request();
   // The client has gone, although its requests may be unfinished. Ends the writer.
@@ -113,6 +118,7 @@ class AttachedVolume final : private CompletionHandler {
   // Of the wait for superseded connections. The deadline is Timestamp::min once that has ended.
   std::optional<Timestamp> supersession_deadline_;
   MapVersion supersession_check_version_ = 0;
+  MapVersion supersession_report_version_ = 0;  // Of those connections' newest report.
   const Timestamp ping_deadline_;
   // An error if the snapshot's flush was refused. The request's callback shares it.
   const std::shared_ptr<Result<void>> flush_result_ = std::make_shared<Result<void>>();

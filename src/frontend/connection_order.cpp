@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <limits>
 #include <utility>
 
 #include "base/test_hooks.hpp"
@@ -13,8 +12,6 @@ namespace {
 
 // While a sibling waits, a server repeats its report this often per sibling_server_timeout.
 constexpr int kReportsPerTimeout = 3;
-// The version of a superseded connection's last barrier, after which it has no writes.
-constexpr MapVersion kLastBarrierVersion = std::numeric_limits<MapVersion>::max();
 
 // Whether a client of the session `older` may continue in `newer`. A client stays on its host, and
 // an administrator's may run on any. A host waits for no other host's agent, whose session it could
@@ -74,7 +71,8 @@ ConnectionOrder::ConnectionOrder(const SessionContext& context, AttachmentRecord
 
 void ConnectionOrder::handle_map() {
   const MapPointer map = context_.store.get_map();
-  const bool has_changed = map->attachments != attachments_ || map->sessions != sessions_;
+  const bool has_changed = map->attachments != attachments_ || map->sessions != sessions_ ||
+                           map->settings.cluster_version != cluster_version_;
   if (has_changed && !members_.empty()) update_members();
 }
 
@@ -93,6 +91,7 @@ void ConnectionOrder::handle_tick() {
     finish_fence(fence_count_);
   }
   if (!reports_.empty()) update_members();
+  report_superseded_members();
   check_silent_sessions();
 }
 
@@ -101,6 +100,7 @@ void ConnectionOrder::update_members() {
   if (map->find_session(context_.session.id) == nullptr) return;
   attachments_ = map->attachments;
   sessions_ = map->sessions;
+  cluster_version_ = map->settings.cluster_version;
   std::map<VolumeId, VolumeConnections> volumes;
   for (Member& member : members_) volumes[member.attachment_.volume_id].members.push_back(&member);
   std::erase_if(reports_, [&](const auto& entry) { return !volumes.contains(entry.first); });
@@ -139,6 +139,7 @@ void ConnectionOrder::start_barriers(const ClusterMap& map, const VolumeConnecti
     const MapVersion barrier_version = is_superseded ? kLastBarrierVersion : version;
     if (barrier_version <= member->requested_version_) continue;
     member->requested_version_ = barrier_version;
+    member->report_time_ = context_.reactor.get_time();
     if (member->handle_barrier_) {
       member->handle_barrier_(barrier_version);
     } else {
@@ -188,6 +189,20 @@ void ConnectionOrder::report_progress(const ClusterMap& map, const VolumeConnect
   if ((!is_new || is_sent) && !is_repetition_due) return;
   report = {progress, now};
   recorder_.record_progress(progress);
+}
+
+// The newer connection may be any host's, and stops waiting if report_version does not advance.
+void ConnectionOrder::report_superseded_members() {
+  if (cluster_version_ < kClusterVersion5 || recorder_.has_pending_progress()) return;
+  const Timestamp now = context_.reactor.get_time();
+  for (Member& member : members_) {
+    if (member.requested_version_ != kLastBarrierVersion ||
+        now - member.report_time_ < context_.options.sibling_server_timeout / kReportsPerTimeout) {
+      continue;
+    }
+    member.report_time_ = now;
+    recorder_.record_progress({member.attachment_.id, kInitialFinishedVersion});
+  }
 }
 
 void ConnectionOrder::update_wait(const ClusterMap& map, const VolumeConnections& connections,

@@ -6,12 +6,14 @@
 // for a barrier, and each answers with Attachment::finished_version. A timeout keeps the order of
 // overlapping writes: it closes the older connection or its session first.
 //
-// A superseded connection of a pinned name sets its finished_version to 0 after its last write.
+// A superseded connection of a pinned name sets its finished_version to 0 after its last write,
+// and repeats its report until then.
 #pragma once
 
 #include <boost/intrusive/list.hpp>
 
 #include <functional>
+#include <limits>
 #include <map>
 #include <memory>
 #include <set>
@@ -26,6 +28,8 @@ class ConnectionOrder {
  public:
   // The Attachment::finished_version before the first report. It precedes every attachment.
   static constexpr MapVersion kInitialFinishedVersion = 1;
+  // The version of a superseded connection's last barrier, after which it has no writes.
+  static constexpr MapVersion kLastBarrierVersion = std::numeric_limits<MapVersion>::max();
 
   // A writable connection. Once the session has closed, it may only be destroyed.
   class Member : public boost::intrusive::list_base_hook<
@@ -64,6 +68,7 @@ class ConnectionOrder {
     std::function<void(MapVersion)> handle_barrier_;
     MapVersion requested_version_;  // Of the newest barrier.
     MapVersion finished_version_;
+    Timestamp report_time_{};  // Of the last barrier's start, or of the last report since.
     std::map<SessionId, AwaitedSession> awaited_sessions_;
     std::set<SessionId> closed_session_ids_;  // Those of siblings, until they are fenced.
     bool is_blocked_ = true;
@@ -99,6 +104,7 @@ class ConnectionOrder {
   void start_barriers(const ClusterMap& map, const VolumeConnections& connections);
   void report_progress(const ClusterMap& map, const VolumeConnections& connections,
                        bool may_repeat);
+  void report_superseded_members();
   void update_wait(const ClusterMap& map, const VolumeConnections& connections, Member& member);
   [[nodiscard]] bool is_fenced(SessionId id) const;
   void start_fence(const ClusterMap& map);
@@ -113,6 +119,7 @@ class ConnectionOrder {
   // Of the last update_members.
   decltype(ClusterMap::attachments) attachments_;
   decltype(ClusterMap::sessions) sessions_;
+  uint32_t cluster_version_ = 0;
   Fence finished_fence_;
   Fence pending_fence_;  // Its version is 0 if there is none.
   uint64_t fence_count_ = 0;

@@ -77,6 +77,7 @@ Transmission::Step Transmission::consume_input(ByteSpan& input) {
 WriteBarriers::InputState Transmission::get_input_state() const {
   const bool is_write_held = request_ != nullptr && last_step_ == Step::kBlocked;
   return {.command_position = command_position_,
+          .input_position = input_position_,
           .is_closed = !output_,
           .has_ended = !output_ || last_step_ == Step::kClose,
           .needs_input = last_step_ == Step::kNeedsInput,

@@ -10,6 +10,12 @@ namespace symblock::nbd {
 namespace {
 
 constexpr Duration kBarrierCheckInterval = std::chrono::milliseconds(1);
+// A shorter backlog of a rate limit is awaited, and causes no burst.
+constexpr Duration kMaxThrottledWait = std::chrono::seconds(1);
+// A client that sends this many bytes per sibling_client_timeout is awaited for up to
+// kMaxStallTimeoutCount of those.
+constexpr uint64_t kMinProgressSize = 4096;
+constexpr int kMaxStallTimeoutCount = 10;
 
 bool is_write_before(const Request& request, uint64_t position) {
   return request.input_position < position && is_mutation(request.header.command);
@@ -41,8 +47,18 @@ bool WriteBarriers::has_overtaken_writes() const {
 
 void WriteBarriers::add_barrier(MapVersion version) {
   const InputState state = source_.get_input_state();
-  const Barrier barrier{version,
-                        state.has_ended ? state.command_position : source_.measure_input_end()};
+  // The writes that a superseded connection has not started will fail.
+  const bool is_superseded = version == ConnectionOrder::kLastBarrierVersion;
+  if (is_superseded) {
+    source_.handle_supersession();
+    for (Barrier& barrier : barriers_) {
+      barrier.end_position = std::min(barrier.end_position, state.command_position);
+    }
+  }
+  const Barrier barrier{
+      version,
+      state.has_ended || is_superseded ? state.command_position : source_.measure_input_end(),
+      context_.reactor.get_time(), state.input_position};
   if (barriers_.empty() && classify_wait(barrier, state) == Wait::kNone) {
     return member_.finish_barrier(version);
   }
@@ -58,10 +74,20 @@ void WriteBarriers::advance_barriers() {
   const Duration elapsed_time =
       std::min(now - std::exchange(check_time_, now), context_.options.check_interval);
   const InputState state = source_.get_input_state();
+  const Duration timeout = context_.options.sibling_client_timeout;
   for (Barrier& barrier : barriers_) {
+    if (state.command_position < barrier.end_position &&
+        state.input_position - barrier.progress_position >= kMinProgressSize) {
+      barrier.progress_position = state.input_position;
+      barrier.stall_time = {};
+    }
     if (classify_wait(barrier, state) != Wait::kStall) continue;
     barrier.stall_time += elapsed_time;
-    if (barrier.stall_time < context_.options.sibling_client_timeout) continue;
+    barrier.total_stall_time += elapsed_time;
+    if (barrier.stall_time < timeout &&
+        barrier.total_stall_time < kMaxStallTimeoutCount * timeout) {
+      continue;
+    }
     record_probe("nbd.input_overtaken");
     overtaken_position_ = std::max(overtaken_position_, barrier.end_position);
     // The probe in progress would confirm a challenge, and renew the evidence.
@@ -71,7 +97,23 @@ void WriteBarriers::advance_barriers() {
     member_.finish_barrier(barriers_.front().version);
     barriers_.pop_front();
   }
-  if (barriers_.empty()) timer_.reset();
+  if (barriers_.empty()) return timer_.reset();
+  if (now - barriers_.front().start_time >= kMaxThrottledWait) release_throttled_requests(state);
+}
+
+// The memory limit may admit a barrier's input in several parts, which share one debt. Another
+// barrier waits for its repayment, or a client could evade the limit by opening connections.
+void WriteBarriers::release_throttled_requests(const InputState& state) {
+  const uint64_t end_position = barriers_.front().end_position;
+  const bool has_unstarted_input = state.command_position < end_position && !state.needs_input;
+  const auto delays_barrier = [&](const Request& request) {
+    return request.is_throttled() &&
+           (has_unstarted_input || is_write_before(request, end_position));
+  };
+  if (std::ranges::any_of(requests_, delays_barrier) &&
+      source_.release_throttled_requests(end_position <= released_position_)) {
+    released_position_ = end_position;
+  }
 }
 
 // An open connection's FUA write may wait for as long as a pool node is absent, which counts as a

@@ -1,9 +1,9 @@
 // Tells ConnectionOrder when a connection has finished the writes that its machine had received
 // before a newer sibling opened.
 //
-// A wait that depends on the client ends after FrontEndOptions::sibling_client_timeout. Those
-// writes are then *overtaken*: the connection is closed if any write is challenged before they
-// finish.
+// A wait that depends on the client ends after FrontEndOptions::sibling_client_timeout without
+// progress. Those writes are then *overtaken*: the connection is closed if any write is challenged
+// before they finish. Requests that wait for a rate limit borrow their tokens instead.
 #pragma once
 
 #include <deque>
@@ -19,6 +19,7 @@ class WriteBarriers {
   // Positions count the bytes of input since the end of the handshake.
   struct InputState {
     uint64_t command_position = 0;  // Every command before it has been started.
+    uint64_t input_position = 0;    // The input before it has been consumed.
     bool is_closed = false;
     bool has_ended = false;  // No further command will start.
     bool needs_input = false;
@@ -34,6 +35,9 @@ class WriteBarriers {
     virtual uint64_t measure_input_end() = 0;
     [[nodiscard]] virtual InputState get_input_state() const = 0;
     virtual void close_overtaken_connection() = 0;
+    // As the functions of AttachedVolume.
+    virtual bool release_throttled_requests(bool may_add_to_debt) = 0;
+    virtual void handle_supersession() = 0;
   };
 
   // `requests` are the connection's unfinished ones, in the order of their input.
@@ -46,12 +50,16 @@ class WriteBarriers {
   struct Barrier {
     MapVersion version = 0;
     uint64_t end_position = 0;
+    Timestamp start_time{};
+    uint64_t progress_position = 0;  // The input_position at which stall_time was last 0.
     Duration stall_time{};
+    Duration total_stall_time{};
   };
   enum class Wait : uint8_t { kNone, kServer, kStall };
 
   void add_barrier(MapVersion version);
   void advance_barriers();
+  void release_throttled_requests(const InputState& state);
   [[nodiscard]] Wait classify_wait(const Barrier& barrier, const InputState& state) const;
 
   const SessionContext& context_;
@@ -60,6 +68,7 @@ class WriteBarriers {
   Source& source_;
   std::deque<Barrier> barriers_;
   uint64_t overtaken_position_ = 0;
+  uint64_t released_position_ = 0;  // The end of the last barrier that has borrowed tokens.
   Timestamp check_time_{};
   std::unique_ptr<Registration> timer_;  // Set while there are barriers.
 };

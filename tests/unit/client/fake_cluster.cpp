@@ -154,8 +154,13 @@ struct Cluster::Controller {
   bool is_frozen = false;
 };
 
-Cluster::Cluster(simulation::World& world, uint32_t controller_count) {
-  SYMBLOCK_CHECK(store_.apply_update(encode_genesis_map(kClusterId, kBaseSliceCount).value()));
+Cluster::Cluster(simulation::World& world, uint32_t controller_count, uint32_t cluster_version) {
+  const ByteVector genesis = encode_genesis_map(kClusterId, kBaseSliceCount).value();
+  ByteSpan update = genesis;
+  ClusterMap map = *apply_map_change(nullptr, consume_map_change(update).value()).value();
+  map.format_version = map.settings.cluster_version = cluster_version;
+  SYMBLOCK_CHECK(store_.apply_update(
+      cluster_version == kMaxClusterVersion ? genesis : encode_map_snapshot(map)));
   for (NodeId id = 1; id <= controller_count; ++id) {
     controllers_.push_back(std::make_unique<Controller>(*this, world, make_node(id)));
   }

@@ -32,7 +32,8 @@ struct ReceivedRequest {
 class Cluster {
  public:
   // Controller 1 is the home of every slice.
-  explicit Cluster(simulation::World& world, uint32_t controller_count = 3);
+  explicit Cluster(simulation::World& world, uint32_t controller_count = 3,
+                   uint32_t cluster_version = kMaxClusterVersion);
   ~Cluster();
 
   // Commits a map version, which reaches every controller that is not frozen.

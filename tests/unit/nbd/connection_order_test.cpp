@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "base/test_hooks.hpp"
+#include "map/pinned_name.hpp"
 #include "unit/nbd/nbd_fixture.hpp"
 
 namespace symblock::nbd {
@@ -11,6 +12,8 @@ using namespace std::chrono_literals;
 
 class ConnectionOrderTest : public NbdFixture {
  protected:
+  using NbdFixture::NbdFixture;
+
   void TearDown() override { test_hooks.disabled_rule = {}; }
 
   void send_write(RawClient& writer, uint64_t block_index, char value, uint16_t flags = 0) {
@@ -50,6 +53,33 @@ class ConnectionOrderTest : public NbdFixture {
     return overwrite_on_new_connection();
   }
 
+  // From now on, only a challenge's confirmation lets a write take effect.
+  void challenge_writes() {
+    cluster.choose_status = [this](fake::ReceivedRequest& request) -> std::optional<IoStatus> {
+      if (request.confirmation_count != 0) return IoStatus::kOk;
+      cluster.challenge(request);
+      return std::nullopt;
+    };
+  }
+
+  // Each token then takes an hour, except for fake::Cluster::prompt_grant_count.
+  void limit_volume() {
+    cluster.edit_map([](MapEditor& editor) {
+      ASSERT_TRUE(set_volume_limits(editor, std::vector<std::string>{"volume"}, {.max_iops = 1}));
+    });
+    world.run_for(2s);
+  }
+
+  RawClient& open_pinned_export(uint16_t port) {
+    const MapPointer map = cluster.get_map();
+    if (pinned_name.empty()) {
+      pinned_name = format_pinned_name(*map, *map->find_volume(volume_id), map->version);
+    }
+    RawClient& client = start_negotiation(port);
+    EXPECT_EQ(client.exchange_go(pinned_name).back().type, kReplyAck);
+    return client;
+  }
+
   void add_absent_pool_node() {
     cluster.edit_map([](MapEditor& editor) {
       editor.put_node({.id = editor.edit_settings().next_node_id++,
@@ -60,6 +90,8 @@ class ConnectionOrderTest : public NbdFixture {
                        .shard_count = 1});
     });
   }
+
+  std::string pinned_name;
 };
 
 TEST_F(ConnectionOrderTest, WriteOfAnOlderConnectionPrecedesANewConnectionsWrites) {
@@ -112,13 +144,129 @@ TEST_F(ConnectionOrderTest, WaitForTheClusterIsNoStallOfTheClient) {
   new_client.send_command(kCommandWrite, 0, kLength, std::string(kLength, 'b'));
   open_export();
   world.run_for(2 * options.sibling_client_timeout);
-  cluster.choose_status = [&](fake::ReceivedRequest& request) -> std::optional<IoStatus> {
-    if (request.confirmation_count != 0) return IoStatus::kOk;
-    cluster.challenge(request);
-    return std::nullopt;
-  };
+  challenge_writes();
   cluster.answer_all();
   EXPECT_EQ(new_client.receive_simple_error(), 0U);
+}
+
+TEST_F(ConnectionOrderTest, ClientThatSendsAfterAWaitForTheClusterIsNotStalled) {
+  constexpr uint32_t kPieceCount = 8;
+  start_held_write(open_export(), 1);
+  RawClient& new_client = open_export();
+  // The held write keeps the server from reading the next one.
+  send_write(new_client, 2, 'b');
+  new_client.send_command(kCommandWrite, 0, kPieceCount * 512);
+  open_export();
+  world.run_for(2 * options.sibling_client_timeout);
+  cluster.answer_all();
+  EXPECT_EQ(new_client.receive_simple_error(), 0U);
+  challenge_writes();
+  for (uint32_t index = 0; index < kPieceCount; ++index) {
+    world.run_for(50ms);
+    new_client.send(std::string(512, 'b'));
+  }
+  EXPECT_EQ(new_client.receive_simple_error(), 0U);
+}
+
+TEST_F(ConnectionOrderTest, ClientThatKeepsSendingIsNotStalled) {
+  constexpr uint32_t kPieceCount = 8;
+  RawClient& slow_client = open_export(1);
+  slow_client.send_command(kCommandWrite, 0, kPieceCount * kBlockSize);
+  RawClient& new_client = open_export(2);
+  challenge_writes();
+  send_write(new_client, 0, 'b');
+  for (uint32_t index = 0; index < kPieceCount; ++index) {
+    slow_client.send(std::string(kBlockSize, 'a'));
+    world.run_for(options.sibling_client_timeout / 2);
+  }
+  EXPECT_EQ(slow_client.receive_simple_error(), 0U);
+  EXPECT_EQ(new_client.receive_simple_error(), 0U);
+  EXPECT_EQ(read_first_byte(0), 'b');
+}
+
+TEST_F(ConnectionOrderTest, WaitForAClientThatKeepsSendingIsBounded) {
+  RawClient& slow_client = open_export(1);
+  slow_client.send_command(kCommandWrite, 0, 64 * kBlockSize);
+  send_write(open_export(2), 1, 'b');
+  for (int index = 0; index < 22; ++index) {
+    slow_client.send(std::string(kBlockSize, 'a'));
+    world.run_for(options.sibling_client_timeout / 2);
+  }
+  EXPECT_EQ(read_first_byte(1), 'b');
+}
+
+class ConnectionOrderUpgradeTest : public ConnectionOrderTest {
+ protected:
+  ConnectionOrderUpgradeTest() : ConnectionOrderTest(kFirstClusterVersion) {}
+};
+
+TEST_F(ConnectionOrderUpgradeTest, ConnectionFromBeforeTheUpgradeIsAwaited) {
+  RawClient& old_client = open_export(1);
+  world.run_for(2s);
+  cluster.edit_map([](MapEditor& editor) { editor.set_cluster_version(kClusterVersion5); });
+  world.run_for(2s);
+  start_held_write(old_client, 0);
+  EXPECT_EQ(overwrite_on_new_connection(), 'b');
+}
+
+TEST_F(ConnectionOrderTest, SupersessionFailsThrottledWritesAndKeepsThrottledReads) {
+  RawClient& old_client = open_pinned_export(1);
+  send_write(old_client, 0, 'a');
+  EXPECT_EQ(old_client.receive_simple_error(), 0U);
+  limit_volume();
+  old_client.send_command(kCommandRead, 0, 512);
+  send_write(old_client, 1, 'a');
+  cluster.edit_map([](MapEditor& editor) {
+    Attachment attachment = editor.get_map().attachments->begin()->second;
+    attachment.is_superseded = true;
+    editor.put_attachment(attachment);
+  });
+  world.run_for(2s);
+  ASSERT_EQ(old_client.get_received_size(), sizeof(SimpleReply));
+  EXPECT_EQ(old_client.receive_simple_error(), uint32_t{EPERM});
+  EXPECT_NE(read_first_byte(1), 'a');
+  EXPECT_EQ(cluster.get_map()->attachments->begin()->second.finished_version, 0U);
+}
+
+// Without the rule, the connections are no siblings, like those of two hosts.
+TEST_F(ConnectionOrderTest, SupersededConnectionIsAwaitedWhileItsServerReports) {
+  test_hooks.disabled_rule = "nbd.order_new_connection";
+  start_held_write(open_pinned_export(1), 0);
+  send_write(open_pinned_export(2), 1, 'b');
+  world.run_for(3 * options.sibling_server_timeout);
+  EXPECT_NE(read_first_byte(1), 'b');
+  cluster.answer_all();
+  world.run_for(2s);
+  EXPECT_EQ(read_first_byte(1), 'b');
+}
+
+TEST_F(ConnectionOrderTest, ThrottledWritesOfASiblingBorrowTheirTokens) {
+  options.max_connection_bytes = kBlockSize;
+  limit_volume();
+  RawClient& old_client = open_export(1);
+  for (const char value : {'x', 'y', 'a'}) send_write(old_client, 0, value);
+  send_write(old_client, 1, 'a');
+  cluster.prompt_grant_count = 1;
+  send_write(open_export(2), 0, 'b');
+  world.run_for(2s);
+  EXPECT_EQ(read_first_byte(0), 'b');
+  EXPECT_EQ(read_first_byte(1), 'a');
+}
+
+// Expected to fail: a second debt would let a client evade the limit by opening connections.
+TEST_F(ConnectionOrderTest, NewConnectionWaitsForNoThrottledWriteDuringADebt) {
+  limit_volume();
+  RawClient& old_client = open_export(1);
+  send_write(old_client, 0, 'a');
+  open_export(2);
+  world.run_for(2s);
+  ASSERT_EQ(read_first_byte(0), 'a');
+  send_write(old_client, 1, 'a');
+  cluster.prompt_grant_count = 1;
+  send_write(open_export(2), 2, 'b');
+  world.run_for(10s);
+  EXPECT_NE(read_first_byte(1), 'a');
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_first_byte(2), 'b'), "read_first_byte(2)");
 }
 
 // Expected to fail: only the opening of a connection waits for its siblings.

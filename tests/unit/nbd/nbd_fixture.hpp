@@ -17,6 +17,9 @@ class NbdFixture : public testing::Test {
  protected:
   static constexpr uint64_t kVolumeSize = uint64_t{1} << 30;
 
+  explicit NbdFixture(uint32_t cluster_version = kMaxClusterVersion)
+      : cluster(world, /*controller_count=*/3, cluster_version) {}
+
   void start_server() {
     server.emplace(store, options);
     for (uint16_t port = 1; port <= 2; ++port) {
@@ -53,7 +56,7 @@ class NbdFixture : public testing::Test {
   }
 
   simulation::World world;
-  fake::Cluster cluster{world};
+  fake::Cluster cluster;
   VolumeId volume_id = cluster.create_volume("volume", kVolumeSize);
   FrontEndOptions options{.cluster_id = fake::kClusterId,
                           .control_endpoints = cluster.get_control_endpoints(),

@@ -53,6 +53,7 @@ std::string format_arguments(const AdminRequest& request) {
     text += fmt::format(" --nvme-address {:?}", address);
   }
   if (request.accept_data_loss) text += " --accept-data-loss";
+  if (request.is_powered_off) text += " --powered-off";
   if (request.detaches_clients) text += " --detach";
   if (request.purges) text += " --purge";
   if (operation == AdminOperation::kUndeleteVolume) {

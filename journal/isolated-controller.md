@@ -30,7 +30,7 @@ A majority of the controllers that is cut off from etcd, and evicted by a minori
 
 ## Cost
 
-Nothing per request. A scan takes up to about 0.1 s longer. If etcd and half of the controllers fail together, the others close their NBD connections and NVMe paths, where requests used to wait.
+Nothing per request. A scan takes up to about 0.1 s longer. If etcd, half of the controllers and [half of the pool's failure domains](pause-without-etcd.md) fail together, the others close their NBD connections and NVMe paths, where requests used to wait.
 NVMe hosts keep their sessions, and return without etcd.
 
 ## Tests

@@ -55,6 +55,36 @@ TEST_F(IsolationTest, EtcdSufficesWithoutOtherNodes) {
   EXPECT_TRUE(try_confirmation("c1"));
 }
 
+TEST_F(IsolationTest, MostPoolNodesKeepTheHostsButConfirmNothing) {
+  for (const char* name : {simulation::MemoryDatabase::kHost, "c2", "c3", "p3"}) {
+    network.set_isolated(name, true);
+  }
+  EXPECT_FALSE(wait_until([&] { return get_confirmation("c1").is_isolated(); }, 30s));
+  EXPECT_FALSE(try_confirmation("c1"));
+  network.set_isolated("p2", true);
+  EXPECT_TRUE(wait_until([&] { return get_confirmation("c1").is_isolated(); }, 20s));
+  network.set_isolated("p2", false);
+  EXPECT_TRUE(wait_until([&] { return !get_confirmation("c1").is_isolated(); }, 20s));
+}
+
+TEST_F(IsolationTest, ControllerThatReachesOnlyPoolNodesLearnsOfItsEviction) {
+  for (const char* other : {"c1", "c2", simulation::MemoryDatabase::kHost}) {
+    network.block("c3", other);
+    network.block(other, "c3");
+  }
+  EXPECT_TRUE(
+      wait_until([&] { return !nodes["c3"]->store.get_map()->find_node("c3")->is_up; }, 20s));
+}
+
+// Expected to fail: c1 sees the same as if it were cut off and evicted.
+TEST_F(IsolationTest, SilenceOfEtcdAndMostNodesKeepsTheHosts) {
+  for (const char* name : {simulation::MemoryDatabase::kHost, "c2", "c3", "p2", "p3"}) {
+    network.set_isolated(name, true);
+  }
+  const bool is_isolated = wait_until([&] { return get_confirmation("c1").is_isolated(); }, 30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_isolated), "is_isolated");
+}
+
 // Expected to fail: c1 and c2 see the same as if etcd and the other nodes were down.
 TEST_F(IsolationTest, MajorityThatIsEvictedByTheSideWithEtcdIsIsolated) {
   for (const char* name : {"c1", "c2"}) {

@@ -267,8 +267,10 @@ RecoveryReport recover_volumes(ClusterConnection& connection, const RecoveryOpti
   const MapPointer map =
       fetch_decided_map(connection, options.accept_data_loss ? kAdminTimeout : kListingTimeout);
   std::set<VolumeId> lost_ids;
+  bool has_earlier_recovery = false;
   for (const Volume* volume : select_volumes(*map, options)) {
     if (has_unaccepted_loss(*map, *volume)) lost_ids.insert(volume->id);
+    has_earlier_recovery |= volume->recovery_version != 0;
   }
   if (options.accept_data_loss && !options.zeroes_lost_data) require_no_pool_loss(*map, lost_ids);
   const bool needs_detachment =
@@ -290,7 +292,10 @@ RecoveryReport recover_volumes(ClusterConnection& connection, const RecoveryOpti
     request.names.push_back(map->find_volume(id)->name);
     request.ids.push_back(id);
   }
-  if (!request.ids.empty()) connection.apply_change(request);
+  // An earlier run may have timed out after its commit. An empty request also awaits every home.
+  if (!request.ids.empty() || (lost_ids.empty() && has_earlier_recovery)) {
+    connection.apply_change(request);
+  }
   report.accepted_names = std::move(request.names);
   if (!skipped_ids.empty()) {
     report.refusal = make_attachment_error(

@@ -14,7 +14,7 @@ erased the only replica that a former home asked, so the new home's `kPoolRecove
 `src/map/witnesses.cpp` has one rule for both: the map never drops the last process of a group that can serve, unless that process has exited.
 Dropping an earlier one sets `has_dropped_witness`, which counts in its place.
 
-An exit has two proofs. A node that starts with the same machine ID holds the lock that its predecessor held, so reboots and new disks need no operator.
+An exit has two proofs. A node that starts with the same machine ID (or [`data_dir`](container-machine-id.md)) holds the lock that its predecessor held, so reboots and new disks need no operator.
 For a machine that is gone, the operator states it with `--powered-off`.
 
 | Alternative | Why not |

@@ -117,7 +117,7 @@ Result<void> check_admission(const ClusterMap& map, const Node& node) {
   if (known->role != node.role) {
     return make_error(EINVAL, "node {:?} is in the cluster with another role", node.name);
   }
-  if (!has_predecessor_exited(*known, node)) {
+  if (!has_predecessor_exited(map, *known, node)) {
     if (auto result = check_other_witnesses(map, *known); !result) return result;
   }
   if (known->storage_id != node.storage_id) return check_node(node);
@@ -138,7 +138,7 @@ Result<void> admit_node(MapEditor& editor, Node node, const StorageEvidence& evi
   }
 
   const bool is_storage_new = known == nullptr || known->storage_id != node.storage_id;
-  const bool may_still_serve = known != nullptr && !has_predecessor_exited(*known, node);
+  const bool may_still_serve = known != nullptr && !has_predecessor_exited(map, *known, node);
   if (map.settings.cluster_version < kClusterVersion5) node.machine_id = 0;
   node.id = known == nullptr ? editor.edit_settings().next_node_id++ : known->id;
   node.is_up = true;

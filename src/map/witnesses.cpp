@@ -10,6 +10,8 @@
 namespace symblock {
 namespace {
 
+constexpr uint64_t kFileIdMask = UINT32_MAX;
+
 // Below version 5, the map cannot record a dropped witness.
 bool can_record_witnesses(const ClusterMap& map) {
   return map.settings.cluster_version >= kClusterVersion5;
@@ -45,11 +47,20 @@ bool may_have_serving_pair(const Slice& slice) {
   return unreported_count + (has_serving_home ? 1 : 0) + (slice.has_dropped_witness ? 1 : 0) >= 2;
 }
 
-// A process locks its storage and its machine's ID. A predecessor that has recorded no machine_id
-// is assumed to have run on the same machine.
-bool has_predecessor_exited(const Node& predecessor, const Node& node) {
-  return predecessor.storage_id == node.storage_id || predecessor.machine_id == node.machine_id ||
-         predecessor.machine_id == 0;
+uint64_t make_machine_id(uint64_t file_id, uint64_t data_directory_id) {
+  return (file_id & kFileIdMask) | (data_directory_id & ~kFileIdMask);
+}
+
+// A process locks its storage, its machine ID file and its data_dir, so each of them is a proof.
+// Below version 5, the predecessor is assumed to have run on the same machine.
+bool has_predecessor_exited(const ClusterMap& map, const Node& predecessor, const Node& node) {
+  const auto is_half_equal = [&](uint64_t mask) {
+    return (node.machine_id & mask) != 0 &&
+           ((predecessor.machine_id ^ node.machine_id) & mask) == 0;
+  };
+  return predecessor.storage_id == node.storage_id || is_half_equal(kFileIdMask) ||
+         is_half_equal(~kFileIdMask) || predecessor.machine_id == node.machine_id ||
+         !can_record_witnesses(map);
 }
 
 Result<void> check_other_witnesses(const ClusterMap& map, const Node& node) {

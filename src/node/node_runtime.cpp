@@ -83,7 +83,8 @@ Result<std::unique_ptr<NodeRuntime>> NodeRuntime::create(
         return check_running_releases(runtime->store_.get_map(), node.name, config.credential);
       })
       .map([&] {
-        MachineId machine_id = lock_machine_id(get_machine_id_path(storage_id_path));
+        MachineId machine_id = lock_machine_id(get_machine_id_path(storage_id_path),
+                                               find_config(config.controllers, node.name));
         runtime->node_.machine_id = machine_id.value;
         runtime->machine_lock_ = std::move(machine_id.lock);
         if (role == NodeRole::kController) runtime->stop_open_timer();

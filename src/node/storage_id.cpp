@@ -6,6 +6,7 @@
 #include <cerrno>
 
 #include "base/identifier.hpp"
+#include "map/witnesses.hpp"
 #include "node/process.hpp"
 #include "node/storage_lock.hpp"
 #include "node/stored_file.hpp"
@@ -29,6 +30,10 @@ Result<uint64_t> load_or_record_id(const fs::path& path, uint64_t new_id) {
   }
   ByteSpan input = **body;
   return consume_value<uint64_t>(input).value_or(0);
+}
+
+Result<uint64_t> load_data_directory_id(const ControllerConfig& controller) {
+  return load_or_record_id(controller.data_directory / "id", generate_identifier());
 }
 
 Result<void> check_id(const fs::path& path, const NodeConfig& node, uint64_t id,
@@ -58,21 +63,24 @@ Result<void> check_storage_id(const fs::path& path, const PoolConfig& pool, uint
 }
 
 Result<void> check_data_directory_id(const fs::path& path, const ControllerConfig& controller) {
-  return load_or_record_id(controller.data_directory / "id", generate_identifier())
-      .and_then([&](uint64_t id) {
-        return check_id(path, controller, id, "the cache image that this controller saved");
-      });
+  return load_data_directory_id(controller).and_then([&](uint64_t id) {
+    return check_id(path, controller, id, "the cache image that this controller saved");
+  });
 }
 
 fs::path get_machine_id_path(fs::path storage_id_path) { return storage_id_path += ".machine"; }
 
-MachineId lock_machine_id(const fs::path& path) {
+MachineId lock_machine_id(const fs::path& path, const ControllerConfig* controller) {
+  // check_data_directory_id reports an error.
+  const uint64_t data_directory_id =
+      controller == nullptr ? 0 : load_data_directory_id(*controller).value_or(0);
   const Result<uint64_t> id = load_or_record_id(path, generate_identifier());
   FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
   const Result<void> locked = id.and_then([&](uint64_t) { return lock_file(file, path); });
-  if (locked) return {*id, std::move(file)};
-  spdlog::warn("this process counts as a replacement machine: {}", locked.error().message);
-  return {.value = generate_identifier()};
+  if (locked) return {make_machine_id(*id, data_directory_id), std::move(file)};
+  spdlog::warn("with a new data_dir, this node counts as a replacement machine: {}",
+               locked.error().message);
+  return {.value = make_machine_id(generate_identifier(), data_directory_id)};
 }
 
 }  // namespace symblock

@@ -31,8 +31,10 @@ struct MachineId {
   FileDescriptor lock;  // Keep it until the process has stopped serving.
 };
 
-// Creates the file `path` if it does not exist. If it cannot be read and locked, the ID is a new
-// one, which proves no earlier process's exit.
-MachineId lock_machine_id(const std::filesystem::path& path);
+// Creates the file `path` if it does not exist. If it cannot be read and locked, its part of the ID
+// is new, and proves no earlier process's exit. The other part identifies the data_dir of
+// `controller`, which the caller has locked. `controller` is null for a pool node, whose storage ID
+// does that.
+MachineId lock_machine_id(const std::filesystem::path& path, const ControllerConfig* controller);
 
 }  // namespace symblock

@@ -1,6 +1,7 @@
 // The map keeps the last process that may still confirm a former home's requests.
 #include "map/interim_homes.hpp"
 #include "map/pool_replicas.hpp"
+#include "map/witnesses.hpp"
 #include "unit/map/map_builder.hpp"
 
 namespace symblock {
@@ -70,6 +71,33 @@ TEST_F(WitnessTest, RebootOfOneMachineEndsThePair) {
   ASSERT_EQ(try_removal(home_name_), 0);
   restart(mirror_name, /*has_new_storage=*/true);
   EXPECT_TRUE(is_slice_served());
+}
+
+TEST_F(WitnessTest, MachineIdFileOrDataDirectoryProvesAnExit) {
+  const auto has_exited = [&](uint64_t predecessor_id, uint64_t machine_id) {
+    return has_predecessor_exited(get_map(), {.storage_id = 1, .machine_id = predecessor_id},
+                                  {.storage_id = 2, .machine_id = machine_id});
+  };
+  constexpr uint64_t kOldId = 0x1111'1111'1111'1111;
+  constexpr uint64_t kNewId = 0x2222'2222'2222'2222;
+  const uint64_t controller_id = make_machine_id(kOldId, kOldId);
+  EXPECT_TRUE(has_exited(controller_id, make_machine_id(kNewId, kOldId)));
+  EXPECT_TRUE(has_exited(controller_id, make_machine_id(kOldId, kNewId)));
+  EXPECT_FALSE(has_exited(controller_id, make_machine_id(kNewId, kNewId)));
+  EXPECT_FALSE(has_exited(make_machine_id(kOldId, 0), make_machine_id(kNewId, 0)));
+}
+
+// A node that is down at `cluster upgrade` has recorded no machine_id.
+TEST_F(WitnessTest, ReplacementOfANodeWithoutMachineIdIsRefused) {
+  const std::string mirror_name = evict_pair();
+  ASSERT_EQ(try_replacement(home_name_), 0);
+  commit([&](MapEditor& editor) {
+    Node node = get_node(mirror_name);
+    node.machine_id = 0;
+    editor.put_node(node);
+  });
+  EXPECT_EQ(try_replacement(mirror_name), EHOSTUNREACH);
+  restart(mirror_name);
 }
 
 TEST_F(WitnessTest, PairThatIsPoweredOffCanBeGivenUp) {

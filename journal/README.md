@@ -94,7 +94,7 @@ of its time. [The manual](../docs/README.md) describes the current one.
 - [The NVMe/TCP target](nvme-target.md)
 - [vhost-user-blk in the agent](vhost-user.md)
 - [A half-open connection blocked the reconnection by an old name](old-name-of-half-open-connection.md)
-- [Two NBD histories that no server can decide](undecidable-nbd-histories.md)
+- [NBD histories that no server can decide](undecidable-nbd-histories.md)
 - [An agent's restart during a migration corrupted the guest](dirty-log-after-reconnection.md)
 - [A running guest continued on another cluster's volume](guest-on-recreated-cluster.md)
 - [An abandoned NBD write replaced a later, flushed one](nbd-order-through-the-map.md)

@@ -104,6 +104,9 @@ of its time. [The manual](../docs/README.md) describes the current one.
 - [A superseded connection's writes were still acknowledged](superseded-connection-still-wrote.md)
 - [A migration's destination could never write](superseded-migration-destination.md)
 - [A repeated vhost-user write took effect twice](vhost-repeated-write.md)
+- [Connections from before `cluster upgrade` were not awaited](nbd-order-after-cluster-upgrade.md)
+- [A slow NBD client lost its connection when a sibling opened](slow-nbd-client-was-closed.md)
+- [A superseded connection's throttled writes succeeded](superseded-connection-throttled-writes.md)
 
 ## Clients and the network
 
@@ -352,6 +355,13 @@ of its time. [The manual](../docs/README.md) describes the current one.
 - [The manual's recipes destroyed backups and volumes](unsafe-recipes.md)
 - [Reads of clones stalled at the parent's home](stalled-clone-reads.md)
 - [What the fixes of 0.5.0 cost](cost-of-the-0.5.0-fixes.md)
+- [The audit log omitted `--powered-off`](audit-powered-off.md)
+- [Controllers in containers did not start after a power failure](container-machine-id.md)
+- [A controller's pause during an outage of etcd ended another's NBD service](pause-without-etcd.md)
+- [A busy host's agent closed its own sessions](refused-reports-closed-sessions.md)
+- [A repeated `recover` returned while old handles could still write](repeated-recover.md)
+- [The replacement of a node that was down at the upgrade was not checked](replacement-after-upgrade.md)
+- [A new NBD connection waited for a sibling's throttled backlog](throttled-sibling-delayed-new-connection.md)
 
 ## Deployment, formats and upgrades
 

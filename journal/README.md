@@ -107,6 +107,8 @@ of its time. [The manual](../docs/README.md) describes the current one.
 - [Connections from before `cluster upgrade` were not awaited](nbd-order-after-cluster-upgrade.md)
 - [A slow NBD client lost its connection when a sibling opened](slow-nbd-client-was-closed.md)
 - [A superseded connection's throttled writes succeeded](superseded-connection-throttled-writes.md)
+- [A busy host's agent closed its own sessions](refused-reports-closed-sessions.md)
+- [A new NBD connection waited for a sibling's throttled backlog](throttled-sibling-delayed-new-connection.md)
 
 ## Clients and the network
 
@@ -165,6 +167,7 @@ of its time. [The manual](../docs/README.md) describes the current one.
 - [A duplicate replaced a healthy node](unreachable-predecessor.md)
 - [A controller that was cut off kept its hosts, and answered from its old map](isolated-controller.md)
 - [A stopped cluster resumed before its absent pool nodes were evicted](resumption-before-eviction.md)
+- [A controller's pause during an outage of etcd ended another's NBD service](pause-without-etcd.md)
 
 ## Takeovers, placement and balancing
 
@@ -297,6 +300,8 @@ of its time. [The manual](../docs/README.md) describes the current one.
 - [One damaged field lost the only cache](cache-salvage.md)
 - [A repeated write into a damaged block was acknowledged](duplicate-over-damaged-block.md)
 - [A pool loss failed snapshots that a disk still had](surviving-snapshots.md)
+- [Controllers in containers did not start after a power failure](container-machine-id.md)
+- [The replacement of a node that was down at the upgrade was not checked](replacement-after-upgrade.md)
 
 ## Shutdown
 
@@ -323,6 +328,7 @@ of its time. [The manual](../docs/README.md) describes the current one.
 - [`cluster rekey` missed nodes behind a firewall](rekey-behind-a-firewall.md)
 - [A revoked write used a later grant](writes-across-grants.md)
 - [Old handles worked after the commands that invalidate them](old-handles.md)
+- [The audit log omitted `--powered-off`](audit-powered-off.md)
 
 ## Commands and monitoring
 
@@ -355,13 +361,7 @@ of its time. [The manual](../docs/README.md) describes the current one.
 - [The manual's recipes destroyed backups and volumes](unsafe-recipes.md)
 - [Reads of clones stalled at the parent's home](stalled-clone-reads.md)
 - [What the fixes of 0.5.0 cost](cost-of-the-0.5.0-fixes.md)
-- [The audit log omitted `--powered-off`](audit-powered-off.md)
-- [Controllers in containers did not start after a power failure](container-machine-id.md)
-- [A controller's pause during an outage of etcd ended another's NBD service](pause-without-etcd.md)
-- [A busy host's agent closed its own sessions](refused-reports-closed-sessions.md)
 - [A repeated `recover` returned while old handles could still write](repeated-recover.md)
-- [The replacement of a node that was down at the upgrade was not checked](replacement-after-upgrade.md)
-- [A new NBD connection waited for a sibling's throttled backlog](throttled-sibling-delayed-new-connection.md)
 
 ## Deployment, formats and upgrades
 

@@ -14,4 +14,5 @@ report until the remaining writes have finished, and the newer connection counts
 
 **Cost.** The first write waits for as long as an older one waits for the cluster, with one map version per 1.7 s.
 
-**Tests.** `ConnectionOrderTest.SupersessionFailsThrottledWritesAndKeepsThrottledReads` and `SupersededConnectionIsAwaitedWhileItsServerReports`.
+**Tests.** `ConnectionOrderTest.SupersessionFailsThrottledWritesAndKeepsThrottledReads`, `SupersededConnectionReportsUntilItsLastWriteHasFinished`
+and `SupersededConnectionIsAwaitedWhileItsServerReports`.

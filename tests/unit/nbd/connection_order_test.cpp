@@ -80,6 +80,18 @@ class ConnectionOrderTest : public NbdFixture {
     return client;
   }
 
+  [[nodiscard]] Attachment get_only_attachment() const {
+    return cluster.get_map()->attachments->begin()->second;
+  }
+
+  // As the first write of another host's connection would.
+  void supersede_only_attachment() {
+    Attachment attachment = get_only_attachment();
+    attachment.is_superseded = true;
+    cluster.edit_map([&](MapEditor& editor) { editor.put_attachment(attachment); });
+    world.run_for(2s);
+  }
+
   void add_absent_pool_node() {
     cluster.edit_map([](MapEditor& editor) {
       editor.put_node({.id = editor.edit_settings().next_node_id++,
@@ -205,6 +217,8 @@ TEST_F(ConnectionOrderUpgradeTest, ConnectionFromBeforeTheUpgradeIsAwaited) {
   world.run_for(2s);
   cluster.edit_map([](MapEditor& editor) { editor.set_cluster_version(kClusterVersion5); });
   world.run_for(2s);
+  // Otherwise a paused server would not be awaited.
+  EXPECT_NE(get_only_attachment().finished_version, 0U);
   start_held_write(old_client, 0);
   EXPECT_EQ(overwrite_on_new_connection(), 'b');
 }
@@ -216,19 +230,28 @@ TEST_F(ConnectionOrderTest, SupersessionFailsThrottledWritesAndKeepsThrottledRea
   limit_volume();
   old_client.send_command(kCommandRead, 0, 512);
   send_write(old_client, 1, 'a');
-  cluster.edit_map([](MapEditor& editor) {
-    Attachment attachment = editor.get_map().attachments->begin()->second;
-    attachment.is_superseded = true;
-    editor.put_attachment(attachment);
-  });
-  world.run_for(2s);
+  supersede_only_attachment();
   ASSERT_EQ(old_client.get_received_size(), sizeof(SimpleReply));
   EXPECT_EQ(old_client.receive_simple_error(), uint32_t{EPERM});
   EXPECT_NE(read_first_byte(1), 'a');
-  EXPECT_EQ(cluster.get_map()->attachments->begin()->second.finished_version, 0U);
+  EXPECT_EQ(get_only_attachment().finished_version, 0U);
 }
 
-// Without the rule, the connections are no siblings, like those of two hosts.
+TEST_F(ConnectionOrderTest, SupersededConnectionReportsUntilItsLastWriteHasFinished) {
+  start_held_write(open_pinned_export(1), 0);
+  supersede_only_attachment();
+  for (int round = 0; round < 3; ++round) {
+    const MapVersion report_version = get_only_attachment().report_version;
+    world.run_for(options.sibling_server_timeout / 2);
+    EXPECT_GT(get_only_attachment().report_version, report_version);
+    EXPECT_NE(get_only_attachment().finished_version, 0U);
+  }
+  cluster.answer_all();
+  world.run_for(1s);
+  EXPECT_EQ(get_only_attachment().finished_version, 0U);
+}
+
+// Without the rule, only the supersession holds the newer write, as between two hosts.
 TEST_F(ConnectionOrderTest, SupersededConnectionIsAwaitedWhileItsServerReports) {
   test_hooks.disabled_rule = "nbd.order_new_connection";
   start_held_write(open_pinned_export(1), 0);

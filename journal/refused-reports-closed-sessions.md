@@ -17,6 +17,7 @@ so reports form no queue in front of a close.
 | No silence while the waiting server is refused | The silent one may be another host's, or use another controller. |
 | No close within one process | An administrator's connection, or a second agent, would still close the session. |
 
-**Cost.** A host with more than 20 sessions can make one change per session and second, at most 256.
+**Cost.** A host with more than 20 sessions can make one change per session and second, at most 256. First writes still wait for one round of reports
+per held sibling: under that load up to 36 s with 64 threads, and 5.4 s with 16 threads and three controllers.
 
 **Test.** `HostRequestFilterTest.BusySessionStarvesNoOtherSessionsUpdates`.

@@ -15,6 +15,9 @@ The header had no redundancy, and a start could only accept or refuse a whole ca
 The tag alone cannot confirm a correction of two bits: with about 18,000 candidates and 16.7 million check values, one in a thousand heavier
 damages would be miscorrected, and the block's old version would return silently. A slot header therefore also has a 32-bit hash.
 
+A free header has no hash. An independent model-run test zeroed a dirty header's check values, which the first version "corrected" to a free one, and the old block returned.
+A header whose kind still matches its complement is now never corrected to a free one.
+
 A dropped entry does not tell which block it was, so only a declared loss is correct for the only copy. After its acceptance, the other blocks are there.
 A dropped slice cell, or page of cells, takes the blocks of its slices with it.
 

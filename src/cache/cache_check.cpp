@@ -57,15 +57,17 @@ std::optional<StoredSlot> correct_two_bits(StoredSlot slot) {
         bit < kIdentityBitCount ? 0 : offsetof(StoredSlot, tag) - sizeof(slot.identity);
     bytes[bit / CHAR_BIT + gap] ^= std::byte{1} << bit % CHAR_BIT;
   };
+  // No hash confirms a free header, and a used one with zeroed check values is two bits from that.
+  const bool may_be_free = slot.tag.get_kind() == SlotState::kFree || !slot.tag.has_intact_kind();
   std::optional<StoredSlot> corrected;
   for (size_t first_bit = 0; first_bit < kBitCount; flip_bit(first_bit++)) {
     flip_bit(first_bit);
     for (size_t second_bit = 0; second_bit < first_bit; flip_bit(second_bit++)) {
       flip_bit(second_bit);
       const bool is_free = slot.tag.get_kind() == SlotState::kFree;
-      if ((!is_free && slot.identity.compute_hash() != slot.identity_hash) || !slot.is_intact()) {
-        continue;
-      }
+      const bool is_plausible =
+          is_free ? may_be_free : slot.identity.compute_hash() == slot.identity_hash;
+      if (!is_plausible || !slot.is_intact()) continue;
       if (corrected && corrected->tag.get_kind() != slot.tag.get_kind()) return std::nullopt;
       corrected = slot;
     }

@@ -49,6 +49,10 @@ class EntryTag {
  public:
   [[nodiscard]] Kind get_kind() const { return static_cast<Kind>(static_cast<uint8_t>(word_)); }
 
+  [[nodiscard]] bool has_intact_kind() const {
+    return static_cast<uint16_t>(word_) == encode_word(get_kind(), 0, 0);
+  }
+
   // The entry must have `value` already.
   void store(Kind kind, const auto& value) {
     const uint64_t check_value = compute_check_value(static_cast<uint8_t>(kind), value);

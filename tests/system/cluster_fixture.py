@@ -170,6 +170,7 @@ def write_archive(directory, cache_directory):
                  "cluster.toml", "cluster.key", "client.toml", "host.toml", "monitor.toml",
                  "caches",
                  *(f"{name}.id" for name in cluster.get_node_names("pool")),
+                 *(path.name for path in directory.glob("*.id.machine")),
                  *(node.name for node in cluster.get_nodes() if node.role not in ("agent", "api")),
                  cwd=directory)
 

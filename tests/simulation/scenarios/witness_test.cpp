@@ -1,6 +1,7 @@
 // An operator gives up nodes, or invalidates handles, while a host is cut off with those nodes.
 #include <gtest/gtest.h>
 
+#include "simulation/scenarios/expected_failure.hpp"
 #include "simulation/scenarios/scenario.hpp"
 
 namespace symblock::simulation {
@@ -70,17 +71,21 @@ TEST(Witness, PoolNodeThatHasServedAloneIsNotRemoved) {
 }
 
 // Host 0 keeps a handle, and the home and the mirror of kBlock keep serving it.
+void cut_off_serving_pair(Scenario& scenario) {
+  scenario.write(0);
+  SimulatedNode& home = scenario.get_home();
+  SimulatedNode& mirror = scenario.get_mirror();
+  scenario.cut_off({home.get_host(), mirror.get_host(), scenario.get_host(0).get_name()});
+  scenario.wait_for_eviction(home);
+  scenario.wait_for_eviction(mirror);
+}
+
 void run_beside_serving_pair(std::string_view rule, const std::function<void(Scenario&)>& script,
                              RuleKind rule_kind = RuleKind::kSafety) {
   ClusterOptions options = make_scenario_options();
   options.controller_count = 5;
   const auto cut_off_pair = [&](Scenario& scenario) {
-    scenario.write(0);
-    SimulatedNode& home = scenario.get_home();
-    SimulatedNode& mirror = scenario.get_mirror();
-    scenario.cut_off({home.get_host(), mirror.get_host(), scenario.get_host(0).get_name()});
-    scenario.wait_for_eviction(home);
-    scenario.wait_for_eviction(mirror);
+    cut_off_serving_pair(scenario);
     script(scenario);
   };
   run_scenario(rule, cut_off_pair, options, rule_kind);
@@ -124,6 +129,19 @@ TEST(Witness, DeletionReturnsWhileASliceIsOffline) {
         scenario.wait_until("the deletion has returned", [&] { return *has_succeeded; });
       },
       RuleKind::kLiveness);
+}
+
+// A known issue: an evicted pair that is cut off looks like one that is down.
+TEST(Witness, CutOffHostWritesNothingOnceADeletionHasReturned) {
+  ClusterOptions options = make_scenario_options();
+  options.controller_count = 5;
+  const auto script = [](Scenario& scenario) {
+    cut_off_serving_pair(scenario);
+    if (!*submit_deletion(scenario)) return;
+    scenario.write(0);
+    throw SimulationFailure("an old handle has written after the deletion");
+  };
+  expect_known_failure("has written after the deletion", script, options);
 }
 
 TEST(Witness, VolumeStaysDeletedWhileAnOldHandleCanWrite) {

@@ -67,6 +67,13 @@ TEST_F(CacheSalvageTest, HeaderWithAnotherHashIsNotCorrected) {
   EXPECT_THAT(list_recovered_blocks(), testing::ElementsAre(1));
 }
 
+TEST_F(CacheSalvageTest, DirtyHeaderWithZeroedCheckValuesIsALoss) {
+  const MutableByteSpan tag = std::as_writable_bytes(std::span(&get_stored_slot(0).tag, 1));
+  std::ranges::fill(tag.subspan(2), std::byte{0});
+  EXPECT_EQ(salvage_region(), 1);
+  EXPECT_THAT(list_recovered_blocks(), testing::ElementsAre(1));
+}
+
 TEST_F(CacheSalvageTest, RecordsTheLossBeforeItFreesAZeroedHeader) {
   get_stored_slot(1) = {};
   salvage_cache_region(memory, [&] { EXPECT_FALSE(check_cache_region(memory)); });

@@ -10,10 +10,10 @@
 namespace symblock {
 namespace {
 
+using enum AdminOperation;
+
 class RequestOrderTest : public testing::Test {
  protected:
-  using enum AdminOperation;
-
   void SetUp() override {
     ASSERT_TRUE(store.apply_update(encode_genesis_map(1, 2).value()));
     run_request({.operation = kCreateVolumes, .names = {"live", "next"}, .size = kBlockSize});

@@ -11,7 +11,7 @@ namespace {
 class VolumeTagTest : public testing::Test, public MapBuilder {
  protected:
   VolumeTagTest() {
-    commit([this](MapEditor& editor) { add_volume(editor, std::string(kMaxNameSize, 'x')); });
+    commit([](MapEditor& editor) { add_volume(editor, std::string(kMaxNameSize, 'x')); });
   }
 
   static void add_volume(MapEditor& editor, const std::string& name) {

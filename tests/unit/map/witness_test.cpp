@@ -37,9 +37,9 @@ class WitnessTest : public testing::Test, public MapBuilder {
   // Returns the name of the mirror.
   std::string evict_pair() {
     const Slice slice = get_map().get_slice(0);
-    home_name_ = get_map().find_node(slice.home->shard.node)->name;
+    home_name = get_map().find_node(slice.home->shard.node)->name;
     std::string mirror_name = get_map().find_node(slice.mirror->shard.node)->name;
-    evict(home_name_);
+    evict(home_name);
     evict(mirror_name);
     return mirror_name;
   }
@@ -53,12 +53,12 @@ class WitnessTest : public testing::Test, public MapBuilder {
     return get_map().find_node(get_map().base_slices[0]->pool_replicas[index].shard.node)->name;
   }
 
-  std::string home_name_;
+  std::string home_name;
 };
 
 TEST_F(WitnessTest, SliceWaitsForTheMirrorOfAReplacedHome) {
   const std::string mirror_name = evict_pair();
-  ASSERT_EQ(try_replacement(home_name_), 0);
+  ASSERT_EQ(try_replacement(home_name), 0);
   EXPECT_FALSE(is_slice_served());
   EXPECT_EQ(try_replacement(mirror_name), EHOSTUNREACH);
   EXPECT_EQ(try_removal(mirror_name), EHOSTUNREACH);
@@ -68,7 +68,7 @@ TEST_F(WitnessTest, SliceWaitsForTheMirrorOfAReplacedHome) {
 
 TEST_F(WitnessTest, RebootOfOneMachineEndsThePair) {
   const std::string mirror_name = evict_pair();
-  ASSERT_EQ(try_removal(home_name_), 0);
+  ASSERT_EQ(try_removal(home_name), 0);
   restart(mirror_name, /*has_new_storage=*/true);
   EXPECT_TRUE(is_slice_served());
 }
@@ -90,7 +90,7 @@ TEST_F(WitnessTest, MachineIdFileOrDataDirectoryProvesAnExit) {
 // A node that is down at `cluster upgrade` has recorded no machine_id.
 TEST_F(WitnessTest, ReplacementOfANodeWithoutMachineIdIsRefused) {
   const std::string mirror_name = evict_pair();
-  ASSERT_EQ(try_replacement(home_name_), 0);
+  ASSERT_EQ(try_replacement(home_name), 0);
   commit([&](MapEditor& editor) {
     Node node = get_node(mirror_name);
     node.machine_id = 0;
@@ -102,7 +102,7 @@ TEST_F(WitnessTest, ReplacementOfANodeWithoutMachineIdIsRefused) {
 
 TEST_F(WitnessTest, PairThatIsPoweredOffCanBeGivenUp) {
   const std::string mirror_name = evict_pair();
-  ASSERT_EQ(try_removal(home_name_), 0);
+  ASSERT_EQ(try_removal(home_name), 0);
   EXPECT_EQ(try_removal(mirror_name, /*is_powered_off=*/true), 0);
   EXPECT_TRUE(is_slice_served());
 }

@@ -159,11 +159,17 @@ void HomeRequests::start_write(const Write& write, ByteSpan records) {
                ? store.can_store_promised_blocks(block_count)
                : store.can_grow(block_count, write.is_urgent());
   };
-  if (new_count != 0 && !can_grow(pending_new_block_count_ + new_count)) {
+  // The home has reserved these blocks, but trims reserve nothing and may have added pages since.
+  const auto can_keep_reservation = [&] {
+    return !is_syncing && store.can_grow_beside_trim_index(pending_new_block_count_ + new_count);
+  };
+  if (new_count != 0 && !can_grow(pending_new_block_count_ + new_count) &&
+      (store.is_space_short() || !can_keep_reservation())) {
     record_probe("pool.no_space");
     // The pending count is an upper bound, so the write may fit once those blocks have committed.
     // A syncing replica may be replaced, and must not fail the flush of an overwrite.
-    const bool may_fit = is_syncing || can_grow(new_count) || context_.purger.request_space();
+    const bool may_fit = is_syncing || can_grow(new_count) || can_keep_reservation() ||
+                         context_.purger.request_space();
     context_.send_reply(write.origin, may_fit ? PoolStatus::kUnavailable : PoolStatus::kNoSpace);
     return;
   }

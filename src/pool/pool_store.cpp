@@ -333,6 +333,14 @@ bool PoolStore::can_store_promised_blocks(uint64_t block_count) const {
          get_usable_slot_count(totals.pageable_count) * kPromisedPercent;
 }
 
+bool PoolStore::can_grow_beside_trim_index(uint64_t block_count) const {
+  const ExtentTotals& totals = index_.get_cache().get_totals();
+  return (index_.get_block_count() + block_count) * 100 <=
+             get_usable_slot_count(totals.pageable_count) * kDestagePercent &&
+         !(is_space_short() && segments_.has_no_victim()) &&
+         is_rule_enabled("pool.keep_reservations_after_trims");
+}
+
 bool PoolStore::is_almost_full() const { return is_usage_above(kAlmostFullPercent); }
 
 bool PoolStore::is_full() const {

@@ -63,6 +63,9 @@ class PoolStore {
   [[nodiscard]] bool can_grow(uint64_t block_count, bool is_urgent) const;
   // The limit beside partial replicas, which may take all that can_grow allows.
   [[nodiscard]] bool can_store_promised_blocks(uint64_t block_count) const;
+  // Whether only the trim index may keep can_grow from allowing `block_count`, and the log has its
+  // headroom, or garbage collection can still restore that.
+  [[nodiscard]] bool can_grow_beside_trim_index(uint64_t block_count) const;
   // Whether garbage collection runs for lack of free segments.
   [[nodiscard]] bool is_space_short() const;
   [[nodiscard]] bool is_almost_full() const;

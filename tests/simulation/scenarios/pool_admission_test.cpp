@@ -72,6 +72,48 @@ TEST(PoolAdmission, TrimsAcrossSlicesAreRefusedInTime) {
   check_clone_trims("check_trim_parts", 8, 1);
 }
 
+// Each extent's history gets a page, so the trims take the shards far above their capacity.
+TEST(PoolAdmission, AcknowledgedWritesKeepTheirSpaceAfterTrimsOfSparseData) {
+  constexpr uint64_t kSparseBlockCount = 17;
+  ClusterOptions options = make_admission_options();
+  options.controller.max_dirty_age = std::chrono::hours(1);
+  const auto script = [](Scenario& scenario) {
+    const auto get_usage_percent = [&] {
+      const ShardMetrics& metrics = scenario.get_replica(0).get_metrics().front();
+      return metrics.used_bytes * 100 / metrics.capacity_bytes;
+    };
+    const Volume other_volume = scenario.volume;
+    scenario.use_new_volume(WritePolicy::kWriteBack);
+    const Volume sparse_volume = scenario.volume;
+    uint64_t extent_count = 0;
+    const auto submit_sparse_requests = [&](RequestType type, uint64_t extent) {
+      std::vector<RequestPointer> requests;
+      for (uint64_t index = 0; index < kSparseBlockCount; ++index) {
+        requests.push_back(scenario.submit(0, type, extent * kBlocksPerExtent + 2 * index));
+      }
+      for (const RequestPointer& request : requests) scenario.wait_for(request);
+    };
+    for (; get_usage_percent() < 90; ++extent_count) {
+      submit_sparse_requests(kWrite, extent_count);
+      scenario.flush(0);
+    }
+    scenario.create_snapshot(sparse_volume);
+    scenario.volume = other_volume;
+    scenario.write(0, 0, 4);
+    scenario.volume = sparse_volume;
+    for (uint64_t extent = 0; extent < extent_count; ++extent)
+      submit_sparse_requests(kTrim, extent);
+    scenario.flush(0);
+    scenario.run_for(kFailureTimeout);
+    Scenario::require(get_usage_percent() > 116, "a shard above the limit for flushes");
+    scenario.volume = other_volume;
+    scenario.flush(0);
+  };
+  EXPECT_EQ(run_script(script, options, 1), "");
+  EXPECT_EQ(run_script(script, options, 1, "pool.keep_reservations_after_trims"),
+            "unexpected error: errno 28 for volume 1 offset 0 length 0");
+}
+
 // The survivors of three nodes cannot hold the whole index.
 TEST(PoolAdmission, RebuildStopsCopyingTombstonesThatDoNotFit) {
   ClusterOptions options = make_admission_options();

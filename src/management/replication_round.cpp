@@ -63,6 +63,7 @@ class ReplicationRound {
     } catch (const CommandError& error) {
       check_round_current();
       if (error.get_error_number() == EIO) check_inherited_losses(error);
+      if (error.get_error_number() == ENOSPC) check_held_rollback_snapshots(error);
       throw;
     }
     commit_snapshot();
@@ -353,6 +354,27 @@ class ReplicationRound {
                          "lost, which --once --zero-lost-data sends as zeros",
                          error.what(), pair.source->name, pair.source->id);
     }
+  }
+
+  // Adds the remedy to `error` if this or an earlier round has kept overwritten data in the target.
+  void check_held_rollback_snapshots(const CommandError& error) const {
+    const MapPointer map = target_.get_map();
+    std::vector<std::string> names;
+    for (const VolumePair& pair : written_pairs_) {
+      for (const SnapshotCut& cut : map->get_cuts(pair.target->id)) {
+        const VolumeSnapshot entry = find_snapshot(*map, pair.target->id, cut.cut_version);
+        if (entry.snapshot != nullptr && entry.is_held() &&
+            entry.snapshot->name.starts_with("rollback-")) {
+          names.push_back(entry.get_name());
+        }
+      }
+    }
+    if (names.empty()) return;
+    throw CommandError(
+        ENOSPC,
+        "{}; the target holds overwritten data in {}, whose space 'symblock snapshot "
+        "release' and 'symblock snapshot delete' free there",
+        error.what(), format_name_list(names));
   }
 
   // The copy can then reuse the space of an interrupted round. Later rounds also delete them.

@@ -60,16 +60,20 @@ size_t get_window_size(const SpaceAccount& account) {
   return std::min<size_t>(size, account.rate.get_in_flight_limit());
 }
 
+// Of destage outside the flush window. It is negative above the limit.
+int64_t get_in_flight_headroom(const SpaceAccount& account) {
+  const size_t block_count =
+      account.rate.get_in_flight_count() -
+      std::min(account.rate.get_in_flight_count(), account.flush_window.get_in_flight_count());
+  return account.rate.get_in_flight_limit() - static_cast<int64_t>(block_count);
+}
+
 // Returns how many more blocks the replicas of `home` may have in flight, up to one extent.
 int64_t get_in_flight_headroom(const SliceHome& home) {
   int64_t headroom = kBlocksPerExtent;
   if (!is_rule_enabled("limit_dirty_blocks_by_rate")) return headroom;
   for (const SpaceAccount* account : home.space.get_accounts()) {
-    const size_t block_count =
-        account->rate.get_in_flight_count() -
-        std::min(account->rate.get_in_flight_count(), account->flush_window.get_in_flight_count());
-    headroom =
-        std::min(headroom, account->rate.get_in_flight_limit() - static_cast<int64_t>(block_count));
+    headroom = std::min(headroom, get_in_flight_headroom(*account));
   }
   return headroom;
 }
@@ -77,6 +81,67 @@ int64_t get_in_flight_headroom(const SliceHome& home) {
 double get_window_usage(const SpaceAccount& account) {
   return static_cast<double>(account.flush_window.get_in_flight_count()) /
          static_cast<double>(get_window_size(account));
+}
+
+// Orders the overdue passes. An entry without blocks goes first, because it delays the next pass.
+Timestamp get_pass_rank(const QueuedPass& entry) {
+  return entry.home->is_closed() || entry.home->get_destager().get_pass()->blocks.empty()
+             ? Timestamp::min()
+             : entry.home->get_destager().get_oldest_write_time();
+}
+
+// Returns the oldest of `oldest`, which may be null, and the matching overdue passes of
+// `queue`.
+QueuedPass* find_oldest_pass(FairQueue<QueuedPass>& queue, QueuedPass* oldest,
+                             const auto& is_matching) {
+  if (!queue.has_volume(kOverdueQueueId)) return oldest;
+  queue.for_each_item([&](QueuedPass& entry) {
+    if (entry.queue_id == kOverdueQueueId &&
+        (oldest == nullptr || get_pass_rank(entry) < get_pass_rank(*oldest)) &&
+        is_matching(entry)) {
+      oldest = &entry;
+    }
+  });
+  return oldest;
+}
+
+// Gives a turn of the overdue passes to the one with the oldest data. With equal shares of a
+// slow pool shard, a large pass would take several times as long as the others.
+QueuedPass& pop_pass_by_age(FairQueue<QueuedPass>& queue) {
+  QueuedPass& entry = queue.pop();
+  if (entry.queue_id != kOverdueQueueId || !is_rule_enabled("order_overdue_passes")) return entry;
+  QueuedPass* oldest = find_oldest_pass(queue, &entry, [](const QueuedPass&) { return true; });
+  if (oldest != &entry) {
+    std::swap(entry.home, oldest->home);
+    std::swap(entry.pass, oldest->pass);
+    std::swap(entry.block_count, oldest->block_count);
+    std::swap(entry.accounts, oldest->accounts);
+  }
+  return entry;
+}
+
+// The flush window is small, so with a backlog the overdue passes also get the limit of other
+// destage: the oldest one that needs `account` sends a batch. It may exceed the limit of its
+// other replicas, because two limits rarely have headroom at the same time.
+void send_overdue_batch(std::map<ShardId, FairQueue<QueuedPass>>& queues,
+                        const SpaceAccount& account) {
+  if (account.get_backlog() <= 0 || get_in_flight_headroom(account) <= 0) return;
+  const auto is_below_twice_the_limit = [](const SpaceAccount* other) {
+    return get_in_flight_headroom(*other) > -other->rate.get_in_flight_limit();
+  };
+  const auto can_send = [&](const QueuedPass& entry) {
+    const PassPointer pass = entry.pass.lock();
+    return pass && !entry.home->is_closed() && !pass->blocks.empty() &&
+           entry.home->shard.reactor.get_time() >= pass->retry_time &&
+           !entry.home->is_pool_backing_off() &&
+           std::ranges::count(entry.accounts, &account) != 0 &&
+           std::ranges::all_of(entry.accounts, is_below_twice_the_limit);
+  };
+  QueuedPass* oldest = nullptr;
+  for (auto& [shard, queue] : queues) oldest = find_oldest_pass(queue, oldest, can_send);
+  if (oldest == nullptr) return;
+  Destager& destager = oldest->home->get_destager();
+  destager.send_batch(destager.get_pass(), WorkClass::kDestage, kFlushBatchSize);
 }
 
 }  // namespace
@@ -283,7 +348,7 @@ void DestageScheduler::send_flush_batches() {
   for (auto& [shard, queue] : window_queues_) {
     const SpaceAccount& account = context_.space_ledger.get_account(shard);
     while (!queue.empty() && get_window_usage(account) < 1 && can_send()) {
-      send_next_batch(queue.pop());
+      send_next_batch(pop_pass_by_age(queue));
     }
   }
   while (!flush_queue_.empty() && can_send()) {
@@ -292,6 +357,16 @@ void DestageScheduler::send_flush_batches() {
     queue != nullptr ? push_pass(entry, *queue) : send_next_batch(entry);
   }
   std::erase_if(window_queues_, [](const auto& entry) { return entry.second.empty(); });
+  // Overdue passes must not prolong a repair.
+  if (window_queues_.empty() || !has_backlog_ || !is_rule_enabled("order_overdue_passes") ||
+      (has_degraded_home_ && !queue_.empty())) {
+    return;
+  }
+  const DestagePriority priority =
+      should_yield_to_commits() ? DestagePriority::kBesideCommits : DestagePriority::kUrgent;
+  context_.space_ledger.for_each_account([&](const SpaceAccount& account) {
+    if (context_.scheduler.can_send_destage(priority)) send_overdue_batch(window_queues_, account);
+  });
 }
 
 void DestageScheduler::send_batches() {

@@ -121,11 +121,14 @@ void Destager::handle_sweep() {
 }
 
 // The last finished pass by age started no earlier than one period before the deadline.
+Timestamp Destager::get_oldest_write_time() const {
+  return std::max(clean_time_,
+                  home_.cache.get_destage_deadline() - get_pass_period(home_.shard.options));
+}
+
 size_t Destager::count_overdue_blocks() const {
   const ControllerOptions& options = home_.shard.options;
-  const Timestamp oldest_write_time =
-      std::max(clean_time_, home_.cache.get_destage_deadline() - get_pass_period(options));
-  const Duration age = home_.shard.reactor.get_time() - oldest_write_time;
+  const Duration age = home_.shard.reactor.get_time() - get_oldest_write_time();
   return age > options.max_dirty_age + kOverdueReportDelay ? home_.cache.get_dirty_count() : 0;
 }
 

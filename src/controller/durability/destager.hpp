@@ -53,6 +53,8 @@ class Destager {
   void check_deadline();
   // Starts the pass by age early, if the pool's rate would not let it finish in time.
   void handle_sweep();
+  // Returns a time before which all of the slice's writes are destaged.
+  [[nodiscard]] Timestamp get_oldest_write_time() const;
   // Returns the slice's dirty blocks if the oldest may be older than max_dirty_age, or else 0.
   [[nodiscard]] size_t count_overdue_blocks() const;
   void advance_pass();

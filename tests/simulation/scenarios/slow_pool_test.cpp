@@ -40,17 +40,22 @@ uint64_t sum_shard_counter(Scenario& scenario, Counter ShardCounters<Counter>::*
   return sum;
 }
 
+struct WritePattern {
+  size_t depth = 8;
+  bool is_sequential = false;
+};
+
 // Writes `block_count` new blocks per request, until `duration` or `max_size` is reached. Requires
 // that all of them are destaged within the age, and returns their size.
 uint64_t write_and_check_age(Scenario& scenario, Duration duration, uint64_t max_size,
-                             uint64_t block_count = 16) {
+                             uint64_t block_count = 16, WritePattern pattern = {}) {
   constexpr uint64_t kExtentCount = 128;
   const auto run_step = [&](Duration step) {
     scenario.run_for(step);
     Scenario::require(sum_shard_counter(scenario, &ShardMetrics::overdue_bytes) == 0,
                       "no overdue data");
   };
-  std::vector<RequestPointer> requests(8);
+  std::vector<RequestPointer> requests(pattern.depth);
   uint64_t request_count = 0;
   const auto is_pending = [](const RequestPointer& request) {
     return request && !request->is_complete;
@@ -62,7 +67,7 @@ uint64_t write_and_check_age(Scenario& scenario, Duration duration, uint64_t max
           request_count * block_count * kBlockSize >= max_size) {
         continue;
       }
-      const uint64_t block = block_count > kBlocksPerExtent
+      const uint64_t block = pattern.is_sequential || block_count > kBlocksPerExtent
                                  ? request_count * block_count
                                  : request_count % kExtentCount * kBlocksPerExtent +
                                        request_count / kExtentCount * block_count;
@@ -133,6 +138,26 @@ TEST(SlowPool, StartsALongPassEarly) {
   ClusterOptions options = make_slow_pool_options(2);
   options.controller.max_dirty_age = 30s;
   expect_destage_within_age(script, "start_long_passes_early", options);
+}
+
+// Sequential writes give few slices many dirty blocks, so their passes differ in size.
+void run_sequential_writes(uint64_t bytes_per_second, Scenario& scenario) {
+  set_pool_rate(scenario, bytes_per_second);
+  write_and_check_age(scenario, 90s, 512 * kMebibyte, 16, {.depth = 64, .is_sequential = true});
+}
+
+TEST(SlowPool, DestagesSustainedSequentialWritesWithinTheAge) {
+  ClusterOptions options = make_slow_pool_options(256);
+  options.controller.max_dirty_age = 30s;
+  expect_destage_within_age(std::bind_front(run_sequential_writes, 2 * kMebibyte),
+                            "order_overdue_passes", options);
+}
+
+TEST(SlowPool, DestagesSustainedWritesToFewSlicesWithinTheAge) {
+  ClusterOptions options = make_slow_pool_options(32);
+  options.controller.max_dirty_age = 30s;
+  expect_known_failure("no overdue data", std::bind_front(run_sequential_writes, kMebibyte),
+                       options);
 }
 
 TEST(SlowPool, DestagesLittleOfABurstEarlyIfItIsFast) {

@@ -3,6 +3,7 @@
 import os
 
 from harness import wait_until
+from test_pool_space import SMALL_POOL, fill_pool
 from test_replication import (Link, get_failover_snapshot, link,  # noqa: F401
                               list_snapshot_names, read_export)
 from volume_data import (BLOCK_SIZE, MIB, assert_contents, create_filled_volume, open_disk,
@@ -52,6 +53,26 @@ def test_a_switch_overwrites_no_volume_that_is_still_in_service(link):  # noqa: 
     [kept] = [row["name"] for row in standby.run_query("snapshot", "list")
               if row["snapshot"].startswith("rollback-")]
     assert_contents(standby, kept, archive_data)
+
+
+def test_a_failback_without_space_names_the_held_snapshot(start_cluster):
+    main, standby = (start_cluster(controllers=2, cache_size="32M", **SMALL_POOL) for _ in range(2))
+    create_filled_volume(main, "disk", MIB)
+    forward_link = Link(main, standby)
+    forward_link.create_schedule("disk")
+    forward_link.send_snapshot("first")
+    fail_over(standby, "first", "disk")
+    main.run_command("schedule", "delete", "hourly")
+    for cluster in (main, standby):
+        overwrite_volume(cluster, "disk")
+    reverse_link = Link(standby, main)
+    reverse_link.create_schedule("disk")
+    reverse_link.create_snapshot("second")
+    fill_pool(main)[0].handle.shutdown()
+    for options in (["--accept-data-loss", "--detach"], []):
+        error = reverse_link.get_error("--snapshot", "second", *options)
+        assert error["code"] == "no_space"
+        assert "disk@rollback-" in error["message"]
 
 
 def test_a_failback_skips_a_snapshot_whose_name_the_target_uses(link):  # noqa: F811

@@ -90,8 +90,7 @@ Timestamp get_pass_rank(const QueuedPass& entry) {
              : entry.home->get_destager().get_oldest_write_time();
 }
 
-// Returns the oldest of `oldest`, which may be null, and the matching overdue passes of
-// `queue`.
+// Returns the oldest among `oldest`, which may be null, and the matching overdue passes.
 QueuedPass* find_oldest_pass(FairQueue<QueuedPass>& queue, QueuedPass* oldest,
                              const auto& is_matching) {
   if (!queue.has_volume(kOverdueQueueId)) return oldest;

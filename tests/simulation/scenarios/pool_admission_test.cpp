@@ -88,6 +88,7 @@ TEST(PoolAdmission, AcknowledgedWritesKeepTheirSpaceAfterTrimsOfSparseData) {
     uint64_t extent_count = 0;
     const auto submit_sparse_requests = [&](RequestType type, uint64_t extent) {
       std::vector<RequestPointer> requests;
+      requests.reserve(kSparseBlockCount);
       for (uint64_t index = 0; index < kSparseBlockCount; ++index) {
         requests.push_back(scenario.submit(0, type, extent * kBlocksPerExtent + 2 * index));
       }

@@ -63,6 +63,7 @@ of its time. [The manual](../docs/README.md) describes the current one.
 - [Flush, FUA and the order of commits](flush.md)
 - [A slow flush through a forwarder never completed](slow-forwarded-flush.md)
 - [A slow pool let dirty data exceed the destage age](admission-by-pool-rate.md)
+- [Sustained writes to a slow pool exceeded the destage age](overdue-passes-by-age.md)
 - [Commits starved once flushes exceeded the disks' rate](commits-behind-flushes.md)
 - [A merge skipped the replica that had taken a shutdown's destage](unconfirmed-shutdown-destage.md)
 
@@ -261,6 +262,7 @@ of its time. [The manual](../docs/README.md) describes the current one.
 - [A full third replica stopped writes, and two domains overstated `usable_bytes`](full-third-replica.md)
 - [Sparse data had no limit on its memory](sparse-index-memory.md)
 - [Trims between snapshots filled the log with index pages](trim-index-space.md)
+- [Trims took the space of acknowledged writes](reserved-space-after-trims.md)
 
 ## Damage, rollbacks and losses
 

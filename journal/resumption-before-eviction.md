@@ -9,3 +9,6 @@ a cluster in which only the controllers have restarted, and a stop by signals ha
 With an absent pool node, caching resumes about one failure timeout later.
 
 Tests: `PoolRestart.ClusterResumesOnlyOnceAbsentPoolNodesAreEvicted` and `StoppedClusterTest.TwoAbsentPoolNodesAffectNoOtherSlicesIfEveryControllerRestarts`.
+
+**A regression of the first version.** A stopped cluster ignores refused connections, so the resumption waited for a whole `failure_timeout`, which is 10 minutes in one test's archive.
+That deferral now ends once the controllers have restarted, which is when 0.4.0 resumed. `test_an_upgraded_cluster_starts_without_one_pool_node` showed it.

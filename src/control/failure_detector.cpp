@@ -7,6 +7,7 @@
 #include "base/hash.hpp"
 #include "base/test_hooks.hpp"
 #include "control/node_selection.hpp"
+#include "control/repair_planner.hpp"
 #include "map/move_transitions.hpp"
 
 namespace symblock {
@@ -97,8 +98,9 @@ void FailureDetector::set_map(MapPointer map, NodeId self) {
   map_ = std::move(map);
   self_ = self;
   // The processes of a stopped cluster exit one by one, which must not rebuild any replica.
-  is_cluster_stopped_ =
-      map_->settings.is_stopping && std::ranges::none_of(map_->get_slices(), &Slice::may_be_dirty);
+  // Once the controllers have restarted, the resumption awaits the eviction of absent pool nodes.
+  is_cluster_stopped_ = map_->settings.is_stopping && !has_restarted_after_stop(*map_) &&
+                        std::ranges::none_of(map_->get_slices(), &Slice::may_be_dirty);
   update_timeout();
   if (has_same_nodes) return;
   std::erase_if(peers_, [&](const auto& entry) {

@@ -110,7 +110,7 @@ void Virtqueue::store_running_flags() {
                                          (receipts_ != nullptr ? kReceiptsFlag : 0));
 }
 
-void Virtqueue::clear_receipt(uint16_t head) {
+void Virtqueue::clear_receipt(uint16_t head) const {
   if (WriteReceipt* receipt = find_receipt(head)) receipt->store_session_id(0);
 }
 

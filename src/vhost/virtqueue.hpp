@@ -81,7 +81,7 @@ class Virtqueue {
   [[nodiscard]] bool has_foreign_requests() const;
   void update_logged_results_flag();
   void store_running_flags();
-  void clear_receipt(uint16_t head);
+  void clear_receipt(uint16_t head) const;
   std::optional<uint16_t> find_next_head();
   void prefetch_chains() const;
   void read_descriptors(DescriptorChain& chain);

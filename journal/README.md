@@ -364,6 +364,7 @@ of its time. [The manual](../docs/README.md) describes the current one.
 - [Reads of clones stalled at the parent's home](stalled-clone-reads.md)
 - [What the fixes of 0.5.0 cost](cost-of-the-0.5.0-fixes.md)
 - [A repeated `recover` returned while old handles could still write](repeated-recover.md)
+- [Other volumes' reports made a busy NBD server look silent](suppressed-progress-reports.md)
 
 ## Deployment, formats and upgrades
 

@@ -6,15 +6,14 @@
 
 **Cause.** A [barrier](nbd-order-through-the-map.md) awaited throttled writes without a bound.
 
-**Fix.** After 1 s, the sibling's throttled requests borrow their tokens, as after `DISC`, and the session's later requests repay them.
-The order of the writes, a short wait and an even rate exclude each other here, and the rate gives way.
+**Still open.** The order of the writes, a short wait and an even rate exclude each other here, and the wait gives way.
+
+**A failed attempt.** After 1 s, the sibling's throttled requests borrowed their tokens, as after `DISC`. Another independent model-run test then read 3,999 MiB in 10 s
+at a limit of 1 MiB/s, by opening a second connection. The debt stalled another host's 4 KiB reads for up to 29 s. That was worse than the wait, and is undone.
 
 | Rejected | Because |
 |---|---|
 | Count the wait as a stall | The next challenge would close a healthy connection, and its writes would lose their order. |
 | Borrow for every new connection | A client could evade the limit by opening connections. |
 
-**Cost.** The volume exceeds its limit by that backlog, until the debt is repaid. A connection that opens meanwhile still waits for the repayment, if the sibling
-has sent more writes. `NewConnectionWaitsForNoThrottledWriteDuringADebt` is expected to fail.
-
-**Test.** `ConnectionOrderTest.ThrottledWritesOfASiblingBorrowTheirTokens`.
+**Test.** `ConnectionOrderTest.NewConnectionKeepsTheLimitAndWaitsForNoThrottledWrite` asserts the limit, and expects the wait to fail.

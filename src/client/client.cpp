@@ -453,8 +453,8 @@ void Client::cancel_throttled_requests(const Writer& writer, bool keeps_reads) {
   implementation_->get_limiter().cancel_throttled_requests(writer, keeps_reads);
 }
 
-bool Client::release_throttled_requests(const Writer& writer, bool may_add_to_debt) {
-  return implementation_->get_limiter().release_throttled_requests(writer, may_add_to_debt);
+void Client::release_throttled_requests(const Writer& writer) {
+  implementation_->get_limiter().release_throttled_requests(writer);
 }
 
 Router& Client::get_router() { return implementation_->get_router(); }

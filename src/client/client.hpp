@@ -66,9 +66,9 @@ class Client {
   // Completes the requests of `writer` that wait for a rate limit with ECANCELED, from the event
   // loop.
   void cancel_throttled_requests(const Writer& writer, bool keeps_reads = false);
-  // Starts those requests, and later ones repay their tokens. Without `may_add_to_debt`, it does
-  // nothing while an earlier debt remains. Returns whether it has started any.
-  bool release_throttled_requests(const Writer& writer, bool may_add_to_debt = false);
+  // Starts those requests, and later ones repay their tokens. It does nothing while an earlier debt
+  // remains.
+  void release_throttled_requests(const Writer& writer);
 
   // Opens a connection to every controller shard, so that no small request waits for a handshake.
   // Also pings each shard, whose reply brings its time.

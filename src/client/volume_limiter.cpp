@@ -172,17 +172,12 @@ void VolumeLimiter::cancel_throttled_requests(const Writer& writer, bool keeps_r
 }
 
 // One debt at a time, or a client could evade the limit by reconnecting.
-bool VolumeLimiter::release_throttled_requests(const Writer& writer, bool may_add_to_debt) {
-  if (!is_rule_enabled("client.close_ignores_limit")) return false;
-  bool has_released = false;
+void VolumeLimiter::release_throttled_requests(const Writer& writer) {
+  if (!is_rule_enabled("client.close_ignores_limit")) return;
   for (auto& [id, state] : volumes_) {
-    if (!may_add_to_debt && !covers_cost(state.balance, {})) continue;
-    for (BlockRequest* request : take_requests(state, &writer)) {
-      start_request(state, *request);
-      has_released = true;
-    }
+    if (!covers_cost(state.balance, {})) continue;
+    for (BlockRequest* request : take_requests(state, &writer)) start_request(state, *request);
   }
-  return has_released;
 }
 
 void VolumeLimiter::handle_map(const ClusterMap& map) {

@@ -42,7 +42,7 @@ class VolumeLimiter final : private CompletionHandler {
   // See the functions of Client with these names.
   [[nodiscard]] RateLimitState get_rate_limit_state(VolumeId volume_id) const;
   void cancel_throttled_requests(const Writer& writer, bool keeps_reads);
-  bool release_throttled_requests(const Writer& writer, bool may_add_to_debt);
+  void release_throttled_requests(const Writer& writer);
 
   void handle_map(const ClusterMap& map);
   // Completes all delayed requests with `error`.

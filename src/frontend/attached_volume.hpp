@@ -79,11 +79,8 @@ class AttachedVolume final : private CompletionHandler {
   // it has opened before cluster version 5.
   void update_retentions(AttachmentId resolved_id);
 
-  // For a client that waits for all its requests in order to stop, or for a newer connection that
-  // waits for them. As Client::release_throttled_requests.
-  bool release_throttled_requests(bool may_add_to_debt = false) {
-    return session_.client.release_throttled_requests(*writer_, may_add_to_debt);
-  }
+  // For a client that waits for all its requests in order to stop.
+  void release_throttled_requests() { session_.client.release_throttled_requests(*writer_); }
   // Requires is_superseded. Fails the writes and trims that are throttled or challenged.
   void handle_supersession();
   // The client will send nothing more, and its unfinished requests must still take effect.

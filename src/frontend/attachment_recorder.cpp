@@ -53,9 +53,10 @@ void AttachmentRecorder::record_retention_change(RetentionChange change) {
   send_update();
 }
 
-bool AttachmentRecorder::has_pending_progress() const {
-  return std::ranges::any_of(batches_,
-                             [](const Batch& batch) { return !batch.update.progress.empty(); });
+bool AttachmentRecorder::has_pending_progress(AttachmentId id) const {
+  return std::ranges::any_of(batches_, [id](const Batch& batch) {
+    return std::ranges::count(batch.update.progress, id, &WriteProgress::id) != 0;
+  });
 }
 
 void AttachmentRecorder::record_interruption(AttachmentId id) {

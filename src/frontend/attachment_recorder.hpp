@@ -25,7 +25,7 @@ class AttachmentRecorder {
   void record_close(AttachmentId id);
 
   // Whether a call of record_progress has not been committed yet.
-  [[nodiscard]] bool has_pending_progress() const;
+  [[nodiscard]] bool has_pending_progress(AttachmentId id) const;
 
   // Call it once per FrontEndOptions::check_interval.
   void handle_tick() { send_update(); }

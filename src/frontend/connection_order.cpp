@@ -109,14 +109,12 @@ void ConnectionOrder::update_members() {
     if (entry == volumes.end() || !attachment.is_writable || attachment.is_dropped) continue;
     entry->second.attachments.push_back(&attachment);
   }
-  // Repetitions would accumulate without etcd.
-  const bool may_repeat_reports = !recorder_.has_pending_progress();
   bool needs_fence = false;
   for (auto& [volume_id, connections] : volumes) {
     start_barriers(*map, connections);
     std::erase_if(connections.members, [](const Member* member) { return !member->is_linked(); });
     if (connections.members.empty()) continue;
-    report_progress(*map, connections, may_repeat_reports);
+    report_progress(*map, connections);
     for (Member* member : connections.members) {
       if (member->is_blocked_) update_wait(*map, connections, *member);
       needs_fence |= !member->closed_session_ids_.empty();
@@ -149,8 +147,7 @@ void ConnectionOrder::start_barriers(const ClusterMap& map, const VolumeConnecti
 }
 
 // One attachment carries the report for all of the session's connections to the volume.
-void ConnectionOrder::report_progress(const ClusterMap& map, const VolumeConnections& connections,
-                                      bool may_repeat) {
+void ConnectionOrder::report_progress(const ClusterMap& map, const VolumeConnections& connections) {
   if (map.settings.cluster_version < kClusterVersion5) return;
   const Attachment& first = std::ranges::min(connections.members, {}, [](const Member* member) {
                               return member->attachment_.since_version;
@@ -183,9 +180,10 @@ void ConnectionOrder::report_progress(const ClusterMap& map, const VolumeConnect
       progress.finished_version > std::max(stored_version, first.since_version) || is_unreported;
   const bool is_sent = report.progress.id == progress.id &&
                        report.progress.finished_version == progress.finished_version;
+  // Repetitions would accumulate without etcd.
   const bool is_repetition_due =
       now - report.time >= context_.options.sibling_server_timeout / kReportsPerTimeout &&
-      may_repeat;
+      !recorder_.has_pending_progress(progress.id);
   if ((!is_new || is_sent) && !is_repetition_due) return;
   report = {progress, now};
   recorder_.record_progress(progress);
@@ -193,11 +191,12 @@ void ConnectionOrder::report_progress(const ClusterMap& map, const VolumeConnect
 
 // The newer connection may be any host's, and stops waiting if report_version does not advance.
 void ConnectionOrder::report_superseded_members() {
-  if (cluster_version_ < kClusterVersion5 || recorder_.has_pending_progress()) return;
+  if (cluster_version_ < kClusterVersion5) return;
   const Timestamp now = context_.reactor.get_time();
   for (Member& member : members_) {
     if (member.requested_version_ != kLastBarrierVersion ||
-        now - member.report_time_ < context_.options.sibling_server_timeout / kReportsPerTimeout) {
+        now - member.report_time_ < context_.options.sibling_server_timeout / kReportsPerTimeout ||
+        recorder_.has_pending_progress(member.attachment_.id)) {
       continue;
     }
     member.report_time_ = now;

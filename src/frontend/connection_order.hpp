@@ -102,8 +102,7 @@ class ConnectionOrder {
   void schedule_update();
   void update_members();
   void start_barriers(const ClusterMap& map, const VolumeConnections& connections);
-  void report_progress(const ClusterMap& map, const VolumeConnections& connections,
-                       bool may_repeat);
+  void report_progress(const ClusterMap& map, const VolumeConnections& connections);
   void report_superseded_members();
   void update_wait(const ClusterMap& map, const VolumeConnections& connections, Member& member);
   [[nodiscard]] bool is_fenced(SessionId id) const;

@@ -73,9 +73,6 @@ class Transmission final : private AttachedVolume::Handler, private WriteBarrier
   uint64_t measure_input_end() override { return input_position_ + measure_input_(); }
   [[nodiscard]] WriteBarriers::InputState get_input_state() const override;
   void close_overtaken_connection() override;
-  bool release_throttled_requests(bool may_add_to_debt) override {
-    return volume_.release_throttled_requests(may_add_to_debt);
-  }
   void handle_supersession() override { volume_.handle_supersession(); }
 
   std::optional<ReplyOutput> output_;  // Empty once closed.

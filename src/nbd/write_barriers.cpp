@@ -10,8 +10,6 @@ namespace symblock::nbd {
 namespace {
 
 constexpr Duration kBarrierCheckInterval = std::chrono::milliseconds(1);
-// A shorter backlog of a rate limit is awaited, and causes no burst.
-constexpr Duration kMaxThrottledWait = std::chrono::seconds(1);
 // A client that sends this many bytes per sibling_client_timeout is awaited for up to
 // kMaxStallTimeoutCount of those.
 constexpr uint64_t kMinProgressSize = 4096;
@@ -58,7 +56,7 @@ void WriteBarriers::add_barrier(MapVersion version) {
   const Barrier barrier{
       version,
       state.has_ended || is_superseded ? state.command_position : source_.measure_input_end(),
-      context_.reactor.get_time(), state.input_position};
+      state.input_position};
   if (barriers_.empty() && classify_wait(barrier, state) == Wait::kNone) {
     return member_.finish_barrier(version);
   }
@@ -97,23 +95,7 @@ void WriteBarriers::advance_barriers() {
     member_.finish_barrier(barriers_.front().version);
     barriers_.pop_front();
   }
-  if (barriers_.empty()) return timer_.reset();
-  if (now - barriers_.front().start_time >= kMaxThrottledWait) release_throttled_requests(state);
-}
-
-// The memory limit may admit a barrier's input in several parts, which share one debt. Another
-// barrier waits for its repayment, or a client could evade the limit by opening connections.
-void WriteBarriers::release_throttled_requests(const InputState& state) {
-  const uint64_t end_position = barriers_.front().end_position;
-  const bool has_unstarted_input = state.command_position < end_position && !state.needs_input;
-  const auto delays_barrier = [&](const Request& request) {
-    return request.is_throttled() &&
-           (has_unstarted_input || is_write_before(request, end_position));
-  };
-  if (std::ranges::any_of(requests_, delays_barrier) &&
-      source_.release_throttled_requests(end_position <= released_position_)) {
-    released_position_ = end_position;
-  }
+  if (barriers_.empty()) timer_.reset();
 }
 
 // An open connection's FUA write may wait for as long as a pool node is absent, which counts as a

@@ -3,7 +3,7 @@
 //
 // A wait that depends on the client ends after FrontEndOptions::sibling_client_timeout without
 // progress. Those writes are then *overtaken*: the connection is closed if any write is challenged
-// before they finish. Requests that wait for a rate limit borrow their tokens instead.
+// before they finish.
 #pragma once
 
 #include <deque>
@@ -35,8 +35,7 @@ class WriteBarriers {
     virtual uint64_t measure_input_end() = 0;
     [[nodiscard]] virtual InputState get_input_state() const = 0;
     virtual void close_overtaken_connection() = 0;
-    // As the functions of AttachedVolume.
-    virtual bool release_throttled_requests(bool may_add_to_debt) = 0;
+    // As in AttachedVolume.
     virtual void handle_supersession() = 0;
   };
 
@@ -50,7 +49,6 @@ class WriteBarriers {
   struct Barrier {
     MapVersion version = 0;
     uint64_t end_position = 0;
-    Timestamp start_time{};
     uint64_t progress_position = 0;  // The input_position at which stall_time was last 0.
     Duration stall_time{};
     Duration total_stall_time{};
@@ -59,7 +57,6 @@ class WriteBarriers {
 
   void add_barrier(MapVersion version);
   void advance_barriers();
-  void release_throttled_requests(const InputState& state);
   [[nodiscard]] Wait classify_wait(const Barrier& barrier, const InputState& state) const;
 
   const SessionContext& context_;
@@ -68,7 +65,6 @@ class WriteBarriers {
   Source& source_;
   std::deque<Barrier> barriers_;
   uint64_t overtaken_position_ = 0;
-  uint64_t released_position_ = 0;  // The end of the last barrier that has borrowed tokens.
   Timestamp check_time_{};
   std::unique_ptr<Registration> timer_;  // Set while there are barriers.
 };

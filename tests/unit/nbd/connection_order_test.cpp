@@ -263,33 +263,15 @@ TEST_F(ConnectionOrderTest, SupersededConnectionIsAwaitedWhileItsServerReports) 
   EXPECT_EQ(read_first_byte(1), 'b');
 }
 
-TEST_F(ConnectionOrderTest, ThrottledWritesOfASiblingBorrowTheirTokens) {
-  options.max_connection_bytes = kBlockSize;
+// The wait is expected to fail. Without it, either the limit or the order would be broken.
+TEST_F(ConnectionOrderTest, NewConnectionKeepsTheLimitAndWaitsForNoThrottledWrite) {
   limit_volume();
-  RawClient& old_client = open_export(1);
-  for (const char value : {'x', 'y', 'a'}) send_write(old_client, 0, value);
-  send_write(old_client, 1, 'a');
+  send_write(open_export(1), 0, 'a');
   cluster.prompt_grant_count = 1;
-  send_write(open_export(2), 0, 'b');
-  world.run_for(2s);
-  EXPECT_EQ(read_first_byte(0), 'b');
-  EXPECT_EQ(read_first_byte(1), 'a');
-}
-
-// Expected to fail: a second debt would let a client evade the limit by opening connections.
-TEST_F(ConnectionOrderTest, NewConnectionWaitsForNoThrottledWriteDuringADebt) {
-  limit_volume();
-  RawClient& old_client = open_export(1);
-  send_write(old_client, 0, 'a');
-  open_export(2);
-  world.run_for(2s);
-  ASSERT_EQ(read_first_byte(0), 'a');
-  send_write(old_client, 1, 'a');
-  cluster.prompt_grant_count = 1;
-  send_write(open_export(2), 2, 'b');
+  send_write(open_export(2), 1, 'b');
   world.run_for(10s);
-  EXPECT_NE(read_first_byte(1), 'a');
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_first_byte(2), 'b'), "read_first_byte(2)");
+  EXPECT_NE(read_first_byte(0), 'a');
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_first_byte(1), 'b'), "read_first_byte(1)");
 }
 
 // Expected to fail: only the opening of a connection waits for its siblings.
